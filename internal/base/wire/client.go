@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -156,11 +157,15 @@ func (c *Client) call(ctx context.Context, to endpoint, method callKind, request
 	if trace.Mark(calltrace.Work); method.lingers {
 		trace.Excuse()
 	}
-	conn, err := c.connection(ctx, to)
-	if trace.Mark(calltrace.Connect); err != nil {
-		return incoming{}, unsentError{err}
+	for {
+		conn, err := c.connection(ctx, to)
+		if trace.Mark(calltrace.Connect); err != nil {
+			return incoming{}, unsentError{err}
+		}
+		if reply, err := conn.call(ctx, method, request, into); !errors.Is(err, errIdle) {
+			return reply, err
+		}
 	}
-	return conn.call(ctx, method, request, into)
 }
 
 // callSelf copies the messages, and runs the handler on another goroutine, so that neither side can tell it from a

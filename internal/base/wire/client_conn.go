@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,7 +92,9 @@ func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *
 func (c *clientConn) call(ctx context.Context, method callKind, request outgoing, into []byte) (incoming, error) {
 	c.mu.Lock()
 	err := c.awaitRoom(ctx)
-	if err == nil && c.failure != nil {
+	if err == nil && errors.Is(c.failure, errIdle) {
+		err = errIdle
+	} else if err == nil && c.failure != nil {
 		err = connectionError(c.addr, c.failure)
 	}
 	if err != nil {

@@ -112,7 +112,9 @@ func (c *Client) forget(to endpoint, conn *clientConn, cause error) {
 	conn.abort(cause)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.conns, to)
+	if c.conns[to] == conn {
+		delete(c.conns, to)
+	}
 }
 
 // dial settles the version of each of a tunnel's two greetings apart, since its two nodes may run different releases.

@@ -63,14 +63,19 @@ type link struct {
 func (l *link) close(cause error) error {
 	l.mu.Lock()
 	if l.failure == nil {
-		l.failure, l.queued = cause, nil
-		l.announceRoom()
-		if l.watch != nil {
-			l.watch.Stop()
-		}
+		l.fail(cause)
 	}
 	cause = l.failure
 	l.mu.Unlock()
 	_ = l.socket.Close() // a second close fails harmlessly
 	return cause
+}
+
+// fail is the part of close that needs mu.
+func (l *link) fail(cause error) {
+	l.failure, l.queued = cause, nil
+	l.announceRoom()
+	if l.watch != nil {
+		l.watch.Stop()
+	}
 }

@@ -265,6 +265,10 @@ func (s *Server) SetRevoked(serials []uint64) {
 		revoked[serial] = true
 	}
 	s.mu.Lock()
+	if maps.Equal(s.revoked, revoked) {
+		s.mu.Unlock()
+		return
+	}
 	s.revoked = revoked
 	conns := maps.Clone(s.conns)
 	s.mu.Unlock()

@@ -27,7 +27,7 @@ func (c *Client) followNodes() {
 	}
 }
 
-// meetNodes polls each node once. That makes the connections ahead of the first calls, and lets replicas answer early.
+// meetNodes polls each node of the circle once. That makes the connections ahead of the first calls, and lets replicas answer early.
 func (c *Client) meetNodes(random *rand.Rand, seeds []string) {
 	if !slices.ContainsFunc(slices.Concat(seeds, c.Nodes()), c.wire.Crowded) {
 		c.followAll()
@@ -41,7 +41,9 @@ func (c *Client) meetNodes(random *rand.Rand, seeds []string) {
 }
 
 func (c *Client) followAll() {
-	for _, addr := range c.router.Table().MayOwn() {
-		c.holder.Follow(addr)
+	for _, node := range c.router.Circle() {
+		if !node.Spot {
+			c.holder.Follow(node.Addr)
+		}
 	}
 }

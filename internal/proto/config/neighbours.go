@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/limit"
 )
 
 // Neighbours returns at most count of the other nodes that fit: those whose boots follow self's in a ring. Boots are
@@ -19,4 +20,12 @@ func (c *Config) Neighbours(self ident.Boot, count int, fits func(*Node) bool) (
 		slices.SortFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.Boot-self, b.Boot-self) })
 	}
 	return nodes[:min(len(nodes), count)]
+}
+
+// A pair costs two handshakes, and about 60 KB at each end. This many allow for 4,000 clients on 60 nodes.
+var mostPairs = limit.Declare("pairs of client and node that stay connected", 1<<18, 4)
+
+// CircleShare returns the least share of the clients that stay connected to any one node.
+func CircleShare(clients uint32, nodes int) float64 {
+	return 1 / max(1, mostPairs.Multiples(float64(clients)*float64(nodes)))
 }

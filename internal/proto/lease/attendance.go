@@ -46,7 +46,7 @@ type datedAttendance struct {
 }
 
 // shareAttendance runs for as long as the grantor.
-func (g *Grantor) shareAttendance() {
+func (g *Grantor) shareAttendance(attending func(holders int)) {
 	sum := &attendance{}
 	for pause := time.Duration(uint64(g.id) % uint64(attendanceEvery)); clock.Sleep(g.closed, pause) == nil; {
 		began, nodes := g.clock.Now(), g.nodes()
@@ -58,7 +58,9 @@ func (g *Grantor) shareAttendance() {
 				if reply.Digest != sum.Digest {
 					sum = reply
 				}
-				g.hearOf(sum, sent.Add(-attendanceLag))
+				if g.hearOf(sum, sent.Add(-attendanceLag)); attending != nil {
+					attending(len(sum.Present) + len(sum.Behind))
+				}
 				break
 			}
 		}

@@ -42,6 +42,8 @@ type GrantorOptions struct {
 	MaxLeases int
 	// Nodes, if set, returns those that can have shards, in an order on which all agree. It is needed for holders with contacts.
 	Nodes func() []string
+	// Attending, if set, is told every few seconds how many holders the cluster has.
+	Attending func(holders int)
 	// Addr is this node's own.
 	Addr string
 	// Forwarders, if set, returns a new list of the other nodes that may carry revocations. Peers calls them.
@@ -131,7 +133,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 	leaveMethod.Handle(opts.Server, g.serveLeave)
 	attendanceMethod.Handle(opts.Server, g.serveAttendance)
 	if g.nodes != nil {
-		g.running.Go(g.shareAttendance)
+		g.running.Go(func() { g.shareAttendance(opts.Attending) })
 	}
 	g.running.Go(func() {
 		for clock.Sleep(g.closed, sweepEvery) == nil {

@@ -37,6 +37,8 @@ type Routes interface {
 	Addr(shard ident.Shard) string
 	Hint(shard ident.Shard, addr string)
 	Has(addr string) bool // is it a node's?
+	// InCircle reports whether the holder may connect to a node though no program waits for that.
+	InCircle(addr string) bool
 }
 
 // HolderOptions configures a Holder.

@@ -206,12 +206,18 @@ func (h *Holder) hasManyLinks() bool {
 	return len(h.links) >= relayFrom
 }
 
+var errNotRelayed = wire.Errorf(wire.Unreachable, "no contact has passed the heartbeat on")
+
 // send returns the reply to a heartbeat, and a moment before the node got it.
 func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant, error) {
 	h := l.holder
-	if sent := h.Clock.Now(); relayed {
+	// If one slow relay had a whole farm connect to every owner, the handshakes would slow all the others.
+	mayAsk := func() bool { return h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr) }
+	if sent := h.Clock.Now(); relayed || !mayAsk() {
 		if reply := h.post(l.addr, req); reply != nil {
 			return reply, sent, nil
+		} else if !mayAsk() {
+			return nil, 0, errNotRelayed
 		}
 	}
 	sent := h.Clock.Now()

@@ -180,6 +180,8 @@ func (r *reader) Hint(_ ident.Shard, addr string) {
 
 func (r *reader) Has(string) bool { return true }
 
+func (r *reader) InCircle(string) bool { return true }
+
 func (r *reader) drop(keys []fsop.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -46,7 +46,12 @@ func (d *delta) apply(have *Table) (*Table, error) {
 	}
 	renumbered := make([]nodeRef, len(base.Nodes)+1)
 	for i, node := range base.Nodes {
-		renumbered[i+1] = t.ref(node.Addr)
+		// Nodes keep their order, so each is nearly always just after the one before.
+		if next := renumbered[i] + 1; int(next) <= len(t.Nodes) && t.addr(next) == node.Addr {
+			renumbered[i+1] = next
+		} else {
+			renumbered[i+1] = t.ref(node.Addr)
+		}
 	}
 	for i, old := range base.shards[:min(len(base.shards), len(t.shards))] {
 		t.shards[i] = owners{serving: renumbered[old.serving], coming: renumbered[old.coming]}

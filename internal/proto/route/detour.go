@@ -84,6 +84,9 @@ func (r *Router) drawGoBetween() string {
 	if len(addrs) == 0 {
 		return ""
 	}
+	if slices.ContainsFunc(addrs, r.InCircle) {
+		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return !r.InCircle(addr) })
+	}
 	return addrs[r.random.IntN(len(addrs))]
 }
 

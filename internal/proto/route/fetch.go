@@ -134,14 +134,19 @@ func (r *Router) noteRefresh(failure error) {
 	}
 }
 
-// sources lists the table's steady nodes and then the other seeds, each in random order.
+// sources lists the steady nodes of the circle, then the rest of them, and then the other seeds, each in random order.
 func (r *Router) sources(table *Table) []string {
-	var addrs []string
+	var addrs, outside []string
 	for _, i := range r.random.Perm(len(table.Nodes)) {
-		if !table.Nodes[i].Spot {
-			addrs = append(addrs, table.Nodes[i].Addr)
+		switch node := &table.Nodes[i]; {
+		case node.Spot:
+		case r.encircles(table, i):
+			addrs = append(addrs, node.Addr)
+		default:
+			outside = append(outside, node.Addr)
 		}
 	}
+	addrs = append(addrs, outside...)
 	for _, seed := range r.shuffled(r.seeds) {
 		if !slices.Contains(addrs, seed) {
 			addrs = append(addrs, seed)
@@ -177,12 +182,11 @@ func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.
 	if d.Epoch == 0 {
 		return 0, wire.Errorf(wire.Busy, "%s has not yet read the configuration", addr)
 	}
-	if d.Epoch > have.Epoch {
+	if r.hearCrowd(d.Crowd); d.Epoch > have.Epoch {
 		table, err := d.apply(have)
 		if err != nil {
 			return 0, err
 		}
-		r.crowd.Store(d.Crowd)
 		r.Update(table)
 	}
 	return d.Epoch, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -15,27 +16,23 @@ const (
 	greetingGap     = 2500 * time.Microsecond
 	longestGreeting = 10 * time.Second
 	helloTimeout    = 3 * time.Second
-
-	preconnected = 12
 )
 
 // PreconnectAsNode connects within a second to each of the first few nodes in the table, which are those that run by day.
-// All other connections between nodes are made when they are needed, or there would be the square of their number.
+// All other connections between nodes last only while they are needed, or there would be the square of their number.
 func (r *Router) PreconnectAsNode() {
-	r.greet(func() time.Duration { return time.Second }, func(addr string) {
-		if r.Table().ref(addr) <= preconnected {
-			r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk, wire.Background)
-		}
+	r.greet(func(addr string) bool { return r.Table().runsByDay(addr) }, func() time.Duration { return time.Second }, func(addr string) {
+		r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk, wire.Background)
 	})
 }
 
-// PreconnectAsClient connects to each node ahead of the first call to it, proves that large messages pass both ways, and then
-// calls greeted. From now on the client also times the nodes, and goes through another node to any that it cannot reach.
+// PreconnectAsClient connects to each node of the circle ahead of the first call to it, proves that large messages pass both ways,
+// and then calls greeted. From now on the client also times those nodes, and goes through one to any that it cannot reach.
 func (r *Router) PreconnectAsClient(greeted func(addr string)) {
 	r.client.OnFailure(r.noteFailure)
 	r.goroutines.Go(r.timeEchoes)
 	spread := func() time.Duration { return min(time.Duration(1+r.crowd.Load())*greetingGap, longestGreeting) }
-	r.greet(spread, func(addr string) {
+	r.greet(func(addr string) bool { return r.InCircle(addr) && r.Has(addr) }, spread, func(addr string) {
 		r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk)
 		ctx, cancel := context.WithTimeout(r.ctx, helloTimeout)
 		defer cancel()
@@ -46,9 +43,10 @@ func (r *Router) PreconnectAsClient(greeted func(addr string)) {
 	})
 }
 
-// greet calls hello for each boot that joins from now on, at a random moment within the spread. A router with no table
-// yet greets all the nodes of its first.
-func (r *Router) greet(spread func() time.Duration, hello func(addr string)) {
+// greet calls hello for each wanted boot that joins from now on, at a random moment within the spread. A router with no table
+// yet takes all the nodes of its first for joiners. Connections to those that are not wanted are closed once they are idle.
+func (r *Router) greet(wanted func(addr string) bool, spread func() time.Duration, hello func(addr string)) {
+	r.client.CloseIdle(wanted)
 	known := r.Table()
 	r.goroutines.Go(func() {
 		for {
@@ -57,8 +55,11 @@ func (r *Router) greet(spread func() time.Duration, hello func(addr string)) {
 				return
 			}
 			for _, node := range next.nodesSince(known) {
+				if !wanted(node.Addr) {
+					continue
+				}
 				r.goroutines.Go(func() {
-					if clock.Sleep(r.ctx, time.Duration(r.random.Int64N(int64(spread())))) == nil && r.Has(node.Addr) {
+					if clock.Sleep(r.ctx, time.Duration(r.random.Int64N(int64(spread())))) == nil && wanted(node.Addr) {
 						hello(node.Addr)
 					}
 				})
@@ -73,7 +74,9 @@ func (t *Table) nodesSince(earlier *Table) []Node {
 	if slices.Equal(t.Nodes, earlier.Nodes) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool {
-		return slices.ContainsFunc(earlier.Nodes, func(known Node) bool { return known.Addr == node.Addr && known.Boot == node.Boot })
-	})
+	known := make(map[ident.Boot]string, len(earlier.Nodes))
+	for _, node := range earlier.Nodes {
+		known[node.Boot] = node.Addr
+	}
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return known[node.Boot] == node.Addr })
 }

@@ -35,7 +35,7 @@ type tableRequest struct {
 }
 
 // delta leads from the table of epoch Base, or from nothing if that is zero, to the answering node's table.
-// If that is no newer than the asker's, only Epoch is set.
+// If that is no newer than the asker's, only Epoch and Crowd are set.
 type delta struct {
 	Epoch     ident.Epoch
 	Base      ident.Epoch
@@ -47,7 +47,7 @@ type delta struct {
 	// Revoked follows the first KeptRevoked serials of the base.
 	KeptRevoked uint32
 	Revoked     []uint64
-	// Crowd is how many clients the answering node has.
+	// Crowd is how many clients the answering node knows of.
 	Crowd uint32
 	Level level.Level
 	// Policy is nil if it is that of the base.

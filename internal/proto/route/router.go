@@ -30,6 +30,7 @@ type Options struct {
 // Router sends work to the owners of shards. It only guesses: an owner checks for itself that it serves a shard.
 type Router struct {
 	client *wire.Client
+	self   func() ident.Client
 	seeds  []string
 	proven bool
 	random *rand.Rand
@@ -72,6 +73,7 @@ var errClosed = wire.Errorf(wire.Failed, "the router is closed")
 func NewRouter(options Options) *Router {
 	r := &Router{
 		client:        options.Client,
+		self:          sync.OnceValue(options.Client.ID),
 		seeds:         options.Seeds,
 		proven:        options.Proven,
 		random:        options.Random,

@@ -40,15 +40,15 @@ func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest
 		defer cancel()
 		_, _ = r.Next(ctx, req.Have) // however the wait ends, the answer is the table as it then is
 	}
-	table := r.Table()
+	table, crowd := r.Table(), max(uint32(r.server.Census().Clients), r.crowd.Load())
 	if table.Epoch <= req.Have {
-		return &delta{Epoch: table.Epoch}, nil, nil
+		return &delta{Epoch: table.Epoch, Crowd: crowd}, nil, nil
 	}
 	if !table.follows(req.Have, req.CacheID) {
 		return nil, nil, wire.Errorf(wire.Unreachable, "this node serves a copy of the client's file system: mount again to use it")
 	}
 	d := diff(r.recall(req.Have), table)
-	d.Crowd = uint32(r.server.Census().Clients)
+	d.Crowd = crowd
 	return d, nil, nil
 }
 

@@ -37,7 +37,7 @@ func (r *Router) timeEchoes() {
 		if clock.Sleep(r.ctx, retry.Jitter(r.random, period)+period/4) != nil {
 			return
 		}
-		nodes, tries := r.Table().Nodes, r.tries.count()
+		nodes, tries := r.Circle(), r.tries.count()
 		if last.Slow = r.untold.Take(); tries == seen && len(last.Slow) == 0 || len(nodes) == 0 {
 			last = timing{}
 			continue

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -40,7 +41,10 @@ const (
 
 	// pollLapse is how long being polled counts for.
 	pollLapse = time.Second
-	// stutterLapse takes its place in a reply: a node that wakes from a pause may answer its own zone's watcher first.
+	// So many nodes of a zone begin to watch after one pollLapse, and each further lapse doubles their number. If all began at
+	// once, a watcher's stall would have every node connect to every other. No more than so many watch a zone that is cut off.
+	firstInLine = 5
+	// stutterLapse takes the place of pollLapse in a reply: a node that wakes from a pause may answer its own zone's watcher first.
 	stutterLapse = (deadTicks - 1) * tick
 	// stuckAfter is how old its report must be for a node that still answers to count as not alive.
 	stuckAfter = 10 * time.Second
@@ -195,16 +199,24 @@ func (m *Member) shouldWatch() bool {
 		return false
 	}
 	now := m.o.Clock.Now()
-	justJoined := m.ages()(m.stored.NodeByBoot(m.o.Boot).Since) < pollLapse
+	var seniors, polling int
+	unwatched := time.Duration(math.MaxInt64)
+	joinedFor := m.ages()(m.stored.NodeByBoot(m.o.Boot).Since)
 	for boot, other := range m.ranks {
 		if other.zone != self.zone || other.place >= self.place {
 			continue
 		}
-		if by, polled := m.polledBy[boot]; polled && by.connected && now.Sub(by.at) < pollLapse || !polled && justJoined {
-			return false
+		seniors++
+		switch by, polled := m.polledBy[boot]; {
+		case !polled:
+			unwatched = min(unwatched, joinedFor)
+		case by.connected:
+			unwatched = min(unwatched, now.Sub(by.at))
+		case now.Sub(by.at) < pollLapse:
+			polling++
 		}
 	}
-	return true
+	return polling < firstInLine && unwatched >= pollLapse*time.Duration(1+bits.Len(uint(seniors/firstInLine)))
 }
 
 // able reports whether this watcher could plan. mu is held.

@@ -333,7 +333,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.router.Close)
 	p.grantor = lease.NewGrantor(lease.GrantorOptions{
 		Server: p.server, Clock: o.Clock, Random: o.Random, MaxLeases: o.MaxLeases, Log: o.Log,
-		Addr: n.addr, Nodes: func() []string { return p.router.Table().MayOwn() },
+		Attending: p.router.SetCrowd, Addr: n.addr, Nodes: func() []string { return p.router.Table().MayOwn() },
 		Peers: peers, ForwarderShare: o.ForwarderShare, Forwarders: func() []string { return p.router.Table().ActiveBut(n.addr) },
 	})
 	n.onClose(p.grantor.Close)

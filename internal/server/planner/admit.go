@@ -1,9 +1,13 @@
 package planner
 
-import "time"
+import (
+	"time"
 
-// Every client connects to a node that joins. Thousands of handshakes take seconds of its processors, so it stays
-// Joining, without shards or chunks, until they have died down, and half the clients have got through.
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// Clients connect to a node that joins. Thousands of handshakes take seconds of its processors, so it stays
+// Joining, without shards or chunks, until they have died down, and half of those who greet it have got through.
 const (
 	// clientsNotice is how long clients may take to hear of a node, and its reports to show that.
 	clientsNotice  = time.Second
@@ -14,15 +18,16 @@ const (
 func (p *plan) awaitsClients(n *node) bool {
 	age := p.age(n.Since)
 	return age < clientsTimeout && p.zoneHas(n, (*node).open) &&
-		(n.report.Greeting || age < clientsNotice || 2*n.report.Clients.Hellos < p.clients())
+		(n.report.Greeting || age < clientsNotice || 2*n.report.Clients.Hellos < p.greeters())
 }
 
-// clients is about how many there are, since each connects to every node.
-func (p *plan) clients() (most uint32) {
+// greeters is about how many clients have each node in their circles. All are connected to the first nodes.
+func (p *plan) greeters() uint32 {
+	var most uint32
 	for _, n := range p.nodesThat((*node).alive) {
 		most = max(most, n.report.Clients.Connected)
 	}
-	return most
+	return uint32(float64(most) * config.CircleShare(most, len(p.Nodes)))
 }
 
 // unreached returns the subjects that most clients cannot reach, as they can the typical one.
@@ -34,6 +39,6 @@ func (p *plan) unreached(subjects []*node) []*node {
 		}
 	}
 	typical := median(p.openNodes(), func(n *node) uint32 { return detours[n.Addr] })
-	least := max(p.clients()/2, 2*typical) + 1
+	least := max(p.greeters()/2, 2*typical) + 1
 	return those(subjects, func(n *node) bool { return n.alive() && detours[n.Addr] >= least })
 }
