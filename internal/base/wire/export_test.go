@@ -88,3 +88,6 @@ func SlowTurnstile(s *Server, round time.Duration) {
 	s.turnstile = newTurnstile(1, func() { time.Sleep(round / mostCatchUps) })
 	s.tls.GetConfigForClient = s.turnstile.awaitHandshake
 }
+
+// IdleAfter is the time between two looks for idle connections.
+func IdleAfter() time.Duration { return idleAfter.Value() }

@@ -9,7 +9,7 @@ import (
 )
 
 // idleAfter is the least time for which a node has had no call before its connections are closed. The most is twice that.
-var idleAfter = limit.Declare("time for which idle connections stay", time.Minute, time.Second)
+var idleAfter = limit.Declare("time for which idle connections stay", 2*time.Minute, time.Second)
 
 // errIdle never reaches a caller, whose call goes over a new connection instead.
 var errIdle = Errorf(Unreachable, "the connection was idle")

@@ -1,7 +1,6 @@
 package simcluster_test
 
 import (
-	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -22,8 +21,9 @@ import (
 )
 
 var (
-	farmNodes   = flag.Int("farm.nodes", 48, "the nodes that the farm's cluster grows to")
-	farmWorkers = flag.Int("farm.workers", 10, "the workers that stand for a farm of 20,000")
+	farmNodes   = flag.Int("farm.nodes", 60, "the nodes that the farm's cluster grows to")
+	farmWorkers = flag.Int("farm.workers", 40, "the workers that stand for a farm of 20,000")
+	farmFaults  = flag.Bool("farm.faults", false, "go on to lose a zone, and to shrink")
 )
 
 const dayNodes, farmFolders, wholeFarm = 12, 48, 20_000
@@ -80,6 +80,9 @@ func (f *farm) phase(name string, step func() error) (worker, node simnet.Traffi
 
 // With -v and the flags above, this counts what the larger target costs.
 func TestALargeFarmDoesNotConnectEveryWorkerToEveryNode(t *testing.T) {
+	if simcluster.RaceDetector || testing.Short() {
+		t.Skip("it needs many nodes")
+	}
 	for _, l := range limit.All() {
 		if l.String() == "pairs of client and node that stay connected" {
 			defer l.Shrink(int64(*farmWorkers << 18 / wholeFarm))()
@@ -110,9 +113,9 @@ func TestALargeFarmDoesNotConnectEveryWorkerToEveryNode(t *testing.T) {
 			working.Go(func() { f.work(ctx, worker, folders) })
 		}
 		rest := func(d time.Duration) error { return clock.Sleep(ctx, d) }
-		f.phase("the day", func() error { return rest(20 * time.Second) })
-		growing, _ := f.phase("growing", func() error { return c.Scale(ctx, *farmNodes) })
-		f.phase("the night", func() error { return rest(10 * time.Second) })
+		f.phase("the day", func() error { return rest(12 * time.Second) })
+		growing, joining := f.phase("growing", func() error { return c.Scale(ctx, *farmNodes) })
+		f.phase("the night", func() error { return rest(3 * time.Second) })
 		_, stalled := f.phase("a stall of the watchers", func() error {
 			watchers := c.Joined("n0").Config().BySeniority()[:dayNodes]
 			for _, n := range watchers {
@@ -123,8 +126,13 @@ func TestALargeFarmDoesNotConnectEveryWorkerToEveryNode(t *testing.T) {
 			}
 			return rest(3 * time.Second)
 		})
-		failing, _ := f.phase("the loss of a zone", func() error { c.Kill("zone-c"); return rest(15 * time.Second) })
-		_ = cmp.Or(1)
-		t.Log(growing, stalled, failing)
+		if nodes := *farmNodes; growing.Dials > 3*dayNodes || joining.Dials > 6*dayNodes || stalled.Dials > nodes/4 {
+			t.Error("too many connections were made")
+		}
+		if *farmFaults {
+			f.phase("the loss of a zone", func() error { c.Kill("zone-c"); return rest(15 * time.Second) })
+			f.phase("its return", func() error { c.Start("zone-c"); return c.AwaitSettled(ctx) })
+			f.phase("shrinking", func() error { return c.Scale(ctx, dayNodes) })
+		}
 	})
 }

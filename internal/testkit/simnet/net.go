@@ -48,8 +48,9 @@ type Traffic struct{ Messages, Bytes, Dials int }
 func (n *Net) Connections(name string) (open int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	m := n.machine(name)
 	for _, c := range n.conns {
-		if !c.closed && c.out.from.name == name {
+		if !c.closed && c.out.from == m {
 			open++
 		}
 	}

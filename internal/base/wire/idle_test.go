@@ -1,0 +1,57 @@
+package wire_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/wire"
+)
+
+func TestOnlyTheConnectionsToAnUnusedNodeAreClosed(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		kept, unused, awaited := f.Node("kept"), f.Node("unused"), f.Node("awaited")
+		handleAll(awaited.Server)
+		f.client.OnFailure(func(addr string) { t.Errorf("%s is said to have failed", addr) })
+		f.client.CloseIdle(func(addr string) bool { return addr == kept.Addr })
+		for _, addr := range []string{f.node.Addr, kept.Addr, unused.Addr, awaited.Addr} {
+			f.client.Connect(f.Context(), addr, wire.Control, wire.Bulk)
+		}
+		go hang.Call(f.Context(), f.client, awaited.Addr, nil) //nolint:errcheck // It ends with the test.
+		for range 5 {
+			time.Sleep(wire.IdleAfter() / 2)
+			f.mustEcho()
+		}
+		for host, want := range map[string]int{"n": 2, "kept": 2, "unused": 0, "awaited": 2} {
+			if open := f.Net.Connections(host); open != want {
+				t.Errorf("%s has %d connections, want %d", host, open, want)
+			}
+		}
+	})
+}
+
+func TestACallThatMeetsTheClosingOfItsConnectionGoesOverANewOne(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		const rounds = 300
+		var answered atomic.Int32
+		f.client.CloseIdle(func(string) bool { // The closing follows at once.
+			started := make(chan struct{})
+			go func() {
+				close(started)
+				if err := f.echo(f.client); err != nil {
+					t.Error(err)
+				}
+				answered.Add(1)
+			}()
+			if answered.Load()%2 == 0 {
+				<-started
+			}
+			return false
+		})
+		f.mustEcho()
+		time.Sleep(2*rounds*wire.IdleAfter() + time.Second)
+		if dials := f.Net.Sent("c").Dials; answered.Load() < rounds/2 || dials < 2 {
+			t.Errorf("%d calls were answered, over %d connections", answered.Load(), dials)
+		}
+	})
+}
