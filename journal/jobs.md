@@ -16,7 +16,7 @@ A job that spreads over 200 folders must not vanish among 200 small rows, so a r
 
 An owner could delay a user's changes, but those would wait in the mount's 256 slots, and the neighbours would wait behind them. So the mount delays a request before it takes anything. Three things needed care.
 
-- A delayed request may hold a lock of the kernel's. Look-ups, fills of pages, write-backs and locks are therefore never delayed, and no delay is over 2 s.
+- A delayed request may hold a lock of the kernel's. Look-ups, write-backs and locks are therefore never delayed, and no delay is over 2 s. [Changes of names](bugs/P5-a-slowed-job-holds-its-folder.md) and fills of immutable pages are delayed only while no other user wants that folder or file.
 - A large write keeps its buffer while it waits, and a mount reads no more requests once its share of buffers is in use. Delayed ones do not count against that share.
 - A token bucket that is overdrawn would slow the user's next job too, so it runs up no debt beyond those 2 s.
 

@@ -19,7 +19,7 @@ import (
 func slowCommand() *cobra.Command {
 	var target reach
 	var undo bool
-	var lasts time.Duration
+	lasts := 24 * time.Hour
 	slowing := config.Slowing{User: config.AnyUser, Bytes: 10 << 20}
 	cmd := &cobra.Command{
 		Use:   "slow",
@@ -27,7 +27,9 @@ func slowCommand() *cobra.Command {
 		Long: `Slow one user or host, or one user on one host, without failing any call.
 
 The limits hold on each mount apart. They count opens, reads, writes and other changes, but not look-ups or locks.
-Reads of mappings, immutable files and snapshots are not delayed themselves, but delay the user's next call.
+A call that others would have to wait for is not delayed itself, but delays the user's next call. That covers a read
+through a mapping of a file that can change, a move between folders, and, while another user of the mount is using the
+same folder or immutable file, a change of a name in it or a read of it.
 No call is delayed by more than 2 s, so a job with many threads may stay above a very low limit.
 Mounts keep to this by themselves, and those of release 0.3.0 do not. "shoal status" lists what is slowed.`,
 		Example: `  shoal slow --user 2007 --host worker17 --addr store1:7460 --credential /etc/shoal/admin.pem
@@ -64,7 +66,7 @@ Mounts keep to this by themselves, and those of release 0.3.0 do not. "shoal sta
 	flags.StringVar(&slowing.Host, "host", "", "the worker's `name`")
 	flags.Int64Var(&slowing.Ops, "ops", 100, "the calls allowed in a second")
 	flags.Var((*size)(&slowing.Bytes), "bytes", "what may be read and written in a second")
-	flags.DurationVar(&lasts, "for", 24*time.Hour, "end the slowing after this long")
+	flags.Var((*period)(&lasts), "for", "end the slowing after this long")
 	flags.BoolVar(&undo, "undo", false, "end it now")
 	return target.forAdmin(cmd)
 }

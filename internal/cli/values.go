@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 
 	"github.com/shoal-fs/shoal/internal/base/bytesize"
 )
@@ -28,6 +29,28 @@ func (s *size) Set(text string) error {
 
 func formatSize(bytes int64) string {
 	return strings.NewReplacer(".0 ", "", " ", "").Replace(humanize.IBytes(uint64(bytes)))
+}
+
+// period is a flag for a duration that may be days long.
+type period time.Duration
+
+func (p *period) Type() string { return "duration" }
+func (p *period) String() string {
+	if *p == 0 {
+		return "0"
+	}
+	return model.Duration(*p).String()
+}
+
+func (p *period) Set(text string) error {
+	length, err := time.ParseDuration(text)
+	if inDays, daysErr := model.ParseDuration(text); daysErr == nil {
+		length = time.Duration(inDays)
+	} else if err != nil {
+		return errors.New("write a duration such as 90m, 24h or 30d")
+	}
+	*p = period(length)
+	return nil
 }
 
 // latency is a flag that sets a range of durations.

@@ -45,9 +45,18 @@ func (c *Client) Slow(ctx context.Context, user uint32, bytes int) {
 	}
 }
 
+// IsSlowed reports whether any slowing binds a user.
+func (c *Client) IsSlowed(user uint32) bool {
+	return slices.ContainsFunc(c.Policy().Slowings, func(s config.Slowing) bool { return c.slowings.binds(s, c.clock.Wall(), user) })
+}
+
+func (s *slowings) binds(slowing config.Slowing, now time.Time, user uint32) bool {
+	return (slowing.User == config.AnyUser || slowing.User == int64(user)) && (slowing.Host == "" || slowing.Host == s.host) && now.Unix() < slowing.Until
+}
+
 func (s *slowings) delay(all []config.Slowing, now time.Time, user uint32, bytes int) (longest time.Duration) {
 	for _, slowing := range all {
-		if (slowing.User == config.AnyUser || slowing.User == int64(user)) && (slowing.Host == "" || slowing.Host == s.host) && now.Unix() < slowing.Until {
+		if s.binds(slowing, now, user) {
 			b := s.bucketsOf(slowing, all)
 			longest = max(longest, takeTokens(b.ops, 1), takeTokens(b.bytes, bytes))
 		}

@@ -17,8 +17,9 @@ import (
 
 // jobs counts each program's requests while an operator watches, and delays those of whoever has been slowed.
 type jobs struct {
-	fs    *fileSystem
-	round atomic.Pointer[jobRound]
+	fs     *fileSystem
+	round  atomic.Pointer[jobRound]
+	brakes brakes
 }
 
 type jobRound struct {
@@ -38,11 +39,8 @@ func (j *jobs) admit(r *request) {
 	if round != nil {
 		round.add(r, j.folderOf(r), &work)
 	}
-	if slowing && (mayWait || work.Read > 0) && !isOwn(r) {
-		// A fill of pages only runs up a debt, for which the user's next call waits.
-		if delay := j.fs.client.Slowing(r.Uid, int(work.Read+work.Written)); mayWait {
-			r.Delay(delay)
-		}
+	if slowing && !isOwn(r) {
+		j.brakes.apply(j.fs, r, int(work.Read+work.Written), mayWait)
 	}
 }
 

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // slow returns once the mount holds a user to 2 calls and 1 MiB a second. No other test may have that user.
@@ -49,7 +47,6 @@ func TestASlowedUserWaitsForTheImmutableBytesThatItHasRead(t *testing.T) {
 }
 
 func TestASlowedUserIsSlowedWithinAnImmutableFile(t *testing.T) {
-	knownbug.Open(t, "P4", "was read in")
 	needRoot(t)
 	a, b := twoMounts(t)
 	a.write("large", strings.Repeat("x", 32<<20))
@@ -61,7 +58,6 @@ func TestASlowedUserIsSlowedWithinAnImmutableFile(t *testing.T) {
 }
 
 func TestASlowedUserHoldsUpNobodyInItsFolder(t *testing.T) {
-	knownbug.Open(t, "P5", "another user's look-up")
 	needRoot(t)
 	a, _ := twoMounts(t)
 	must(t, os.Chmod(a.path("."), 0o777))
