@@ -109,8 +109,8 @@ func opNames() string {
 
 func setTime(moment *time.Time) func(string) error {
 	return func(text string) (err error) {
-		if age, err := time.ParseDuration(text); err == nil && age >= 0 {
-			*moment = time.Now().Add(-age)
+		if age := period(0); age.Set(text) == nil && age >= 0 {
+			*moment = time.Now().Add(-time.Duration(age))
 			return nil
 		}
 		for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {

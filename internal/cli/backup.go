@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -54,6 +55,11 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 			}
 			var report string
 			err = source.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				if source.dir != "" {
+					if err := checkOutsideTree(ctx, cluster, to); err != nil {
+						return err
+					}
+				}
 				var last restore.Progress
 				o.Cluster, o.Random, o.Log, o.Waiting = cluster, ident.NewRandom(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), showSteps(show)
 				o.Progress = func(now restore.Progress) {
@@ -89,6 +95,17 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 	flags.BoolVar(&o.Verify, "verify", false, "also read back what earlier backups have sent of this one, and send again what is damaged")
 	flags.BoolVar(&list, "list", false, "only print the names of the backups in the target")
 	return addTimeout(source.forAdmin(cmd), 0)
+}
+
+// checkOutsideTree looks for the cluster's own configuration above a target.
+func checkOutsideTree(ctx context.Context, cluster *admin.Cluster, to s3bucket.Options) error {
+	own, err := cluster.Config(ctx)
+	for above := to; err == nil && strings.Count(above.URL, "/") > len("//"); {
+		if above.URL = above.URL[:strings.LastIndex(above.URL, "/")]; holds(ctx, above, own.Cluster) {
+			return fmt.Errorf("%s and %s overlap, so nothing was changed: give --to another bucket", above.URL, to.URL)
+		}
+	}
+	return err
 }
 
 func listBackups(cmd *cobra.Command, target bucket.Bucket) error {

@@ -120,7 +120,7 @@ A repeat keeps the file as it is, with its first time of expiry.`,
 	flags.StringVar(&role, "role", creds.Client.String(), fmt.Sprintf("its `role`: %v, %v, %v or %v", creds.ReadOnly, creds.Client, creds.Admin, creds.Node))
 	flags.BoolVar(&holder.SquashRoot, "squash-root", false, "treat user and group 0 as nobody")
 	flags.StringVar(&folder, "project", "", "confine it to the project at this `path`")
-	flags.DurationVar(&lasts, "expires", 0, "have the nodes refuse it after this long (default never)")
+	flags.Var((*period)(&lasts), "expires", "have the nodes refuse it after this long (default never)")
 	return source.addFlags(cmd)
 }
 

@@ -88,7 +88,7 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 	cmd.Flags().BoolVar(&options.SkipPacks, "skip-data", false, "do not read the files' bytes from the bucket")
 	cmd.Flags().Float64Var(&percent, "sample", 100, "read only this `percentage` of the packs, drawn at random")
 	cmd.Flags().StringVar(&options.Resume, "resume", "", "a `folder` that keeps each shard's result, so that the same command goes on after an interruption")
-	cmd.Flags().DurationVar(&options.MaxAge, "max-age", 0, "accept the results that --resume has kept if they are at most so old, and check the other shards again")
+	cmd.Flags().Var((*period)(&options.MaxAge), "max-age", "accept the results that --resume has kept if they are at most so old, and check the other shards again")
 	cmd.Flags().BoolVar(&repair, "repair", false, "first make names and inodes agree, after a salvage")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("repair", "resume")

@@ -232,7 +232,7 @@ deletes no more of its snapshots. Without flags the command shows the schedule.`
 			return nil
 		},
 	}
-	cmd.Flags().DurationVar(&every, "every", 0, "the series to change, by its period: a whole number of minutes, such as 15m, 1h or 24h")
+	cmd.Flags().Var((*period)(&every), "every", "the series to change, by its period: a whole number of minutes, such as 15m, 1h or 7d")
 	cmd.Flags().IntVar(&keep, "keep", 0, "how many snapshots the series keeps; 0 ends it")
 	cmd.MarkFlagsRequiredTogether("every", "keep")
 	return addTimeout(target.forAdmin(cmd), 0)

@@ -72,7 +72,7 @@ joins meanwhile, that is called off: "shoal status" shows whether it still stand
 			return nil
 		},
 	}
-	cmd.Flags().DurationVar(&after, "after", 0, "finalize once every node has run the new release for this much longer")
+	cmd.Flags().Var((*period)(&after), "after", "finalize once every node has run the new release for this much longer")
 	cmd.Flags().BoolVar(&undo, "undo", false, "call off an --after whose time has not come")
 	cmd.MarkFlagsMutuallyExclusive("after", "undo")
 	return addTimeout(target.forAdmin(cmd), 0)
