@@ -43,6 +43,14 @@ func TestScenariosKeepThePromises(t *testing.T) {
 
 func TestImmutableFilesKeepThePromises(t *testing.T) { keepsThePromises(t, "immutable") }
 
+func TestSnapshotsKeepThePromises(t *testing.T) {
+	devtest.NeedFUSE(t)
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "snapshots", "--duration=10s", "--mounts=1", "--json")
+	if err != nil || parse(t, output).Counts["snapshots"] == 0 {
+		t.Errorf("%v in %s", err, output)
+	}
+}
+
 func TestKilledJobsKeepThePromises(t *testing.T) {
 	knownbug.OnRequest(t, "U8")
 	keepsThePromises(t, "killed-jobs")
