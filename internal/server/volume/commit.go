@@ -6,6 +6,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/trial"
 )
 
 const (
@@ -70,7 +71,7 @@ func (v *Volume) SyncThen(done func(error)) {
 	v.waiters = append(v.waiters, waiter{v.enqueued, done})
 	if !v.writing {
 		v.writing = true
-		go v.commit()
+		v.startCommit()
 	}
 }
 
@@ -97,7 +98,7 @@ func (v *Volume) commit() {
 	told := v.waiters[:over]
 	v.waiters = slices.Clone(v.waiters[over:])
 	if v.writing = len(v.waiters) > 0; v.writing {
-		go v.commit()
+		v.startCommit()
 	} else {
 		v.written.Broadcast()
 	}
@@ -139,7 +140,7 @@ func (v *Volume) writeBatch() error {
 		file.end += e.size()
 		v.apply(batch[i], place{file.number, e.extent})
 	}
-	if needsProof {
+	if needsProof && !trial.On['p'] {
 		v.prover.wake()
 	}
 	v.queue = slices.Delete(v.queue, 0, count)
@@ -267,4 +268,19 @@ func (v *Volume) addSpare(size int64) error {
 func (v *Volume) finishFile(file *logFile) {
 	file.size = max(file.size, file.end+int64(len(file.index)))
 	v.fullBytes += file.size
+}
+
+var commits = make(chan *Volume)
+
+func (v *Volume) startCommit() {
+	select {
+	case commits <- v:
+	default:
+		go func() {
+			v.commit()
+			for trial.On['c'] {
+				(<-commits).commit()
+			}
+		}()
+	}
 }
