@@ -2,14 +2,10 @@ package wire
 
 import (
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
-
-	"github.com/shoal-fs/shoal/internal/base/trial"
 )
 
 const (
@@ -82,11 +78,7 @@ func TryWriteFunc(conn net.Conn) func([]byte) int {
 func descriptorTryWrite(raw syscall.RawConn) func([]byte) int {
 	var rest []byte
 	once := func(fd uintptr) bool {
-		if trial.On['r'] {
-			if n, _, e := syscall.RawSyscall6(syscall.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)), syscall.MSG_NOSIGNAL, 0, 0); e == 0 {
-				rest = rest[n:]
-			}
-		} else if n, err := syscall.Write(int(fd), rest); err == nil {
+		if n, err := syscall.Write(int(fd), rest); err == nil {
 			rest = rest[n:]
 		}
 		return true
@@ -182,29 +174,4 @@ func (s *socket) writeWithinStall(p []byte) error {
 		return err
 	}
 	return s.SetWriteDeadline(time.Time{})
-}
-
-func ReadFunc(conn net.Conn) func([]byte) (int, error) {
-	if !trial.On['r'] {
-		return conn.Read
-	}
-	raw, _ := conn.(syscall.Conn).SyscallConn()
-	var into []byte
-	var n uintptr
-	var e syscall.Errno
-	once := func(fd uintptr) bool {
-		n, _, e = syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&into[0])), uintptr(len(into)), 0, 0, 0)
-		return e != syscall.EAGAIN
-	}
-	return func(p []byte) (int, error) {
-		into = p
-		if err := raw.Read(once); err != nil {
-			return 0, err
-		} else if e != 0 {
-			return 0, e
-		} else if n == 0 {
-			return 0, io.EOF
-		}
-		return int(n), nil
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 )
@@ -57,7 +56,6 @@ func (c *Client) outdated(change *fsop.Change) (keys []fsop.Key) {
 	case change.SetAttr != nil:
 		add(fsop.AttrKey(change.Subject()))
 		add(fsop.AccessKey(change.Subject()))
-	case change.Write != nil && trial.On['n']:
 	case change.Write != nil && !change.Write.IsWriteBack(), change.Allocate != nil, change.SetXattr != nil,
 		change.LeaseWrites != nil && change.LeaseWrites.Unsaved:
 		add(fsop.AttrKey(change.Subject()))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 )
 
 const (
@@ -71,7 +70,7 @@ func (v *Volume) SyncThen(done func(error)) {
 	v.waiters = append(v.waiters, waiter{v.enqueued, done})
 	if !v.writing {
 		v.writing = true
-		v.startCommit()
+		go v.commit()
 	}
 }
 
@@ -98,7 +97,7 @@ func (v *Volume) commit() {
 	told := v.waiters[:over]
 	v.waiters = slices.Clone(v.waiters[over:])
 	if v.writing = len(v.waiters) > 0; v.writing {
-		v.startCommit()
+		go v.commit()
 	} else {
 		v.written.Broadcast()
 	}
@@ -140,7 +139,7 @@ func (v *Volume) writeBatch() error {
 		file.end += e.size()
 		v.apply(batch[i], place{file.number, e.extent})
 	}
-	if needsProof && !trial.On['p'] {
+	if needsProof {
 		v.prover.wake()
 	}
 	v.queue = slices.Delete(v.queue, 0, count)
@@ -268,19 +267,4 @@ func (v *Volume) addSpare(size int64) error {
 func (v *Volume) finishFile(file *logFile) {
 	file.size = max(file.size, file.end+int64(len(file.index)))
 	v.fullBytes += file.size
-}
-
-var commits = make(chan *Volume)
-
-func (v *Volume) startCommit() {
-	select {
-	case commits <- v:
-	default:
-		go func() {
-			v.commit()
-			for trial.On['c'] {
-				(<-commits).commit()
-			}
-		}()
-	}
 }

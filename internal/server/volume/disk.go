@@ -7,13 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/fdreserve"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 )
 
 // Disk is a folder of files. Every change is durable when its call returns. A crash during a write may keep any of
@@ -139,9 +136,6 @@ const (
 )
 
 func (f realFile) Write(offset int64, parts ...[]byte) error {
-	if trial.On['d'] && offset > 4096 && f.direct(offset, parts) {
-		return nil
-	}
 	for len(parts) > 0 {
 		stride, more := nextStride(offset, parts)
 		n, err := unix.Pwritev(int(f.Fd()), stride, offset)
@@ -159,10 +153,6 @@ func (f realFile) Write(offset int64, parts ...[]byte) error {
 		if n > 0 {
 			parts[0] = parts[0][n:]
 		}
-	}
-	if trial.On['b'] {
-		trial.Block(unix.SYS_FDATASYNC, f.Fd())
-		return nil
 	}
 	if err := unix.Fdatasync(int(f.Fd())); err != nil {
 		return &os.PathError{Op: "sync", Path: f.Name(), Err: err}
@@ -200,13 +190,6 @@ func (f realFile) Resize(size int64) error {
 	}
 	zeros := make([]byte, zeroPiece)
 	for ; end < size && err == nil; end += zeroPiece {
-		if trial.On['z'] {
-			for i := int64(0); i < zeroPiece; i += 16384 {
-				f.WriteAt(zeros[:16384], end+i)
-			}
-			err = f.Write(0)
-			continue
-		}
 		err = f.Write(end, zeros[:min(zeroPiece, size-end)])
 	}
 	return err
@@ -218,42 +201,4 @@ func (f realFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-type dio struct {
-	fd   int
-	end  int64
-	tail [4096]byte
-}
-
-var dios sync.Map
-var dioBuf, _ = unix.Mmap(-1, 0, 16<<20, 3, unix.MAP_ANON|unix.MAP_PRIVATE)
-
-func (f realFile) direct(offset int64, parts [][]byte) bool {
-	if !strings.HasSuffix(f.Name(), ".log") || len(parts) < 3 {
-		return false
-	}
-	v, ok := dios.Load(f.File)
-	if !ok {
-		fd, _ := unix.Open(f.Name(), unix.O_RDWR|unix.O_DIRECT|unix.O_DSYNC, 0)
-		v = &dio{fd: fd}
-		dios.Store(f.File, v)
-		unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
-	}
-	d := v.(*dio)
-	n := int(offset & 4095)
-	if (offset+4095)&^4095 != d.end {
-		unix.Pread(d.fd, dioBuf[:4096], offset&^4095)
-	} else {
-		copy(dioBuf, d.tail[:n])
-	}
-	for _, p := range parts {
-		n += copy(dioBuf[n:], p)
-	}
-	if _, err := unix.Pwrite(d.fd, dioBuf[:n], offset&^4095); err != nil {
-		panic(err)
-	}
-	d.end = offset&^4095 + int64(n)
-	copy(d.tail[:], dioBuf[n-4096:])
-	return true
 }

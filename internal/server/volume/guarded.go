@@ -16,7 +16,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/fdreserve"
-	"github.com/shoal-fs/shoal/internal/base/trial"
 )
 
 const guardEvery = 250 * time.Millisecond
@@ -241,7 +240,7 @@ func (f guardedFile) change(apply func() error) error {
 	f.dir.writes.RLock()
 	err := apply()
 	f.dir.writes.RUnlock()
-	if err != nil || trial.On['s'] || !displaced(f.File) {
+	if err != nil || !displaced(f.File) {
 		return err
 	}
 	f.dir.mu.Lock()

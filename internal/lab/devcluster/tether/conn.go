@@ -23,7 +23,6 @@ type conn struct {
 	net.Conn
 	tether   *Tether
 	tryWrite func([]byte) int
-	read     func([]byte) (int, error)
 	arrived  []byte // read from the socket during a cut, and not yet returned; belongs to the one reader
 
 	holding atomic.Bool // deliver is running, and writes must queue behind it; changed under mu
@@ -37,12 +36,12 @@ type conn struct {
 }
 
 func newConn(inner net.Conn, tether *Tether) *conn {
-	return &conn{Conn: inner, tether: tether, read: wire.ReadFunc(inner), tryWrite: wire.TryWriteFunc(inner)}
+	return &conn{Conn: inner, tether: tether, tryWrite: wire.TryWriteFunc(inner)}
 }
 
 func (c *conn) Read(p []byte) (n int, err error) {
 	if len(c.arrived) == 0 {
-		n, err = c.read(p)
+		n, err = c.Conn.Read(p)
 		if c.closed.Load() {
 			return 0, net.ErrClosed
 		}
