@@ -70,7 +70,7 @@ func (v *Volume) SyncThen(done func(error)) {
 	v.waiters = append(v.waiters, waiter{v.enqueued, done})
 	if !v.writing {
 		v.writing = true
-		go v.commit()
+		v.startCommit()
 	}
 }
 
@@ -79,6 +79,26 @@ func (v *Volume) Hung(timeout time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !v.writeBegan.IsZero() && time.Since(v.writeBegan) > timeout
+}
+
+// startCommit runs commit on another goroutine. Those are reused, since a new one would grow its stack as it answered.
+func (v *Volume) startCommit() {
+	select {
+	case v.commits <- struct{}{}:
+	default:
+		go v.runCommits()
+	}
+}
+
+func (v *Volume) runCommits() {
+	for {
+		v.commit()
+		select {
+		case <-v.commits:
+		case <-v.failed:
+			return
+		}
+	}
 }
 
 // commit makes one write, and tells those who waited for it. The next write does not wait for the telling.
@@ -97,7 +117,7 @@ func (v *Volume) commit() {
 	told := v.waiters[:over]
 	v.waiters = slices.Clone(v.waiters[over:])
 	if v.writing = len(v.waiters) > 0; v.writing {
-		go v.commit()
+		v.startCommit()
 	} else {
 		v.written.Broadcast()
 	}

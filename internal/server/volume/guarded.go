@@ -145,13 +145,15 @@ func (d *guardedDir) repair() bool {
 }
 
 // displaced reports whether the path by which a file was opened is known to lead to it no longer.
+//
+// It must not ask for the file's times. From Linux 6.13 on, the next write would then change them, and its sync would cost more.
 func displaced(file *os.File) bool {
-	there, err := os.Stat(file.Name())
-	if err != nil {
+	var here, there unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, file.Name(), 0, unix.STATX_INO, &there); err != nil {
 		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)
 	}
-	here, err := file.Stat()
-	return err == nil && !os.SameFile(here, there)
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &here)
+	return err == nil && (here.Ino != there.Ino || here.Dev_major != there.Dev_major || here.Dev_minor != there.Dev_minor)
 }
 
 // isInPlace reports whether the path leads to the folder, and if so notes by which mount. mu is held.

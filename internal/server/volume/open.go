@@ -41,7 +41,7 @@ func Open(o Options) (*Volume, error) {
 	}
 	v := &Volume{
 		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, allowed: o.Limit, sizes: sizesFor(o.Limit),
-		chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
+		commits: make(chan struct{}), chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
 		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
 		prover: prover{outdated: make(chan struct{}, 1), storing: make(chan struct{}, 1)},
 	}

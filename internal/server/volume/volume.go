@@ -78,6 +78,7 @@ type Volume struct {
 	log     *slog.Logger
 	allowed int64 // Options.Limit
 
+	commits     chan struct{} // unbuffered; wakes an idle goroutine of runCommits
 	chores      chan struct{} // wakes the janitor
 	failed      chan struct{} // closed once err is set
 	damageFound chan struct{}
