@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -22,17 +21,11 @@ type block [batchSize + 2*recordSize]byte
 
 var blocks = sync.Pool{New: func() any { return new(block) }}
 
-// TryWriter is a connection that can write without waiting. Connections that have a descriptor need not implement it;
-// any other that does not costs a goroutine for each write.
-type TryWriter interface {
-	// TryWrite takes as much of p as fits at once. A failure is left for Write to report.
-	TryWrite(p []byte) int
-}
-
 // socket lies under TLS, and turns its many small reads and writes into few large ones. After the handshake Write only
 // collects, so that TLS never waits while it holds its write lock.
 type socket struct {
 	net.Conn
+	read        func([]byte) (int, error)
 	tryWrite    func([]byte) int
 	beforeWait  func()      // if set, is called before each read from the connection
 	turnstile   *Turnstile  // if set, is passed after each read from the connection
@@ -58,38 +51,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	return &socket{Conn: conn, tryWrite: TryWriteFunc(conn)}
-}
-
-// TryWriteFunc returns conn's TryWrite, with which a wrapper of conn can implement its own. It serves one writer at a
-// time.
-func TryWriteFunc(conn net.Conn) func([]byte) int {
-	switch conn := conn.(type) {
-	case TryWriter:
-		return conn.TryWrite
-	case syscall.Conn:
-		if raw, err := conn.SyscallConn(); err == nil {
-			return descriptorTryWrite(raw)
-		}
-	}
-	return func([]byte) int { return 0 }
-}
-
-func descriptorTryWrite(raw syscall.RawConn) func([]byte) int {
-	var rest []byte
-	once := func(fd uintptr) bool {
-		if n, err := syscall.Write(int(fd), rest); err == nil {
-			rest = rest[n:]
-		}
-		return true
-	}
-	return func(p []byte) int {
-		rest = p
-		_ = raw.Write(once) // the blocking write that follows meets the same error
-		n := len(p) - len(rest)
-		rest = nil
-		return n
-	}
+	return &socket{Conn: conn, read: ReadFunc(conn), tryWrite: TryWriteFunc(conn)}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -105,12 +67,12 @@ func (s *socket) Read(p []byte) (int, error) {
 			s.beforeWait()
 		}
 		if !s.established || !s.filled && s.expected <= recordSize {
-			n, err := s.Conn.Read(p)
+			n, err := s.read(p)
 			s.filled = s.established && n == len(p)
 			return n, err
 		}
 		s.readBlock = blocks.Get().(*block)
-		n, err := s.Conn.Read(s.readBlock[:])
+		n, err := s.read(s.readBlock[:])
 		if n == 0 {
 			return 0, err
 		}
