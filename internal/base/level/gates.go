@@ -30,6 +30,8 @@ const (
 	JournalProof Gate = "proof files in journal folders"
 	// PayloadsAhead is the passing on of a large write in pieces, before its record.
 	PayloadsAhead Gate = "forwarding writes in pieces"
+	// SeveralRoutes is the sending of records to one replica over several connections.
+	SeveralRoutes Gate = "several connections to a replica"
 
 	// NearReads lets an owner send a reader to the replica in the reader's zone.
 	NearReads Gate = "reading from a zone's own replica"

@@ -37,7 +37,12 @@ const (
 	Background
 	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
 	Probe
+	// Wide is the first of WideLanes, over which a node spreads the large records that it replicates.
+	Wide
 )
+
+// WideLanes is how many connections it takes to fill a fast link.
+const WideLanes = 4
 
 // BackgroundRate is how many bytes a second a node spends on moving data that nobody waits for. It follows the
 // processors, since a machine's network usually does.

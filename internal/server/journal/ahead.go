@@ -21,7 +21,7 @@ import (
 const aheadFor = time.Second
 
 var (
-	pieceMethod = wire.Method[piece, wire.Empty]{ID: 530, Name: "journal.Piece", Lane: wire.Bulk, Role: creds.Node, Borrows: true, Inline: true}
+	pieceMethod = wire.Method[piece, wire.Empty]{ID: 530, Name: "journal.Piece", Lane: wire.Wide, Role: creds.Node, Borrows: true, Inline: true}
 
 	errLacksPieces = wire.Errorf(wire.Busy, "the pieces of a payload have not all arrived")
 )
@@ -33,6 +33,11 @@ type sentAhead struct {
 	began   clock.Instant
 	reached chan int      // has how much has arrived, and is closed at the end
 	sent    chan struct{} // is closed once no more pieces will be sent
+}
+
+// isFor reports whether this, which may be nil, is the record's payload.
+func (a *sentAhead) isFor(r volume.Record) bool {
+	return a != nil && len(r.Payload) == len(a.payload) && &r.Payload[0] == &a.payload[0]
 }
 
 type arrival []*sentAhead
@@ -65,7 +70,7 @@ func (l *Log) SendAhead(payload []byte) wire.Arrival {
 	for _, f := range l.followers {
 		p, now := f.peer, s.clock.Now()
 		last := p.ahead.Load()
-		if p.local() || p.silent.Load() || p.routes[mainRoute].inFlight.Load() > 1 || last != nil && now.Sub(last.began) < aheadFor {
+		if heavy, _ := p.inFlight(firstHeavy); p.local() || p.silent.Load() || heavy > 1 || last != nil && now.Sub(last.began) < aheadFor {
 			continue
 		}
 		ahead := &sentAhead{s.serial.Add(1), payload, now, make(chan int, 1), make(chan struct{})}
@@ -98,11 +103,12 @@ func (p *peer) leaveOutAhead(b *batch) *sentAhead {
 	if ahead == nil {
 		return nil
 	}
-	at := slices.IndexFunc(b.records, func(r volume.Record) bool {
-		return len(r.Payload) == len(ahead.payload) && &r.Payload[0] == &ahead.payload[0]
-	})
+	at := slices.IndexFunc(b.records, ahead.isFor)
 	if at < 0 {
 		return nil
+	}
+	if b.route != firstHeavy { // It could overtake the pieces.
+		return ahead
 	}
 	<-ahead.sent
 	b.Ahead, b.records[at].Payload = &leftOut{Number: ahead.number, Record: at, Bytes: len(ahead.payload)}, nil

@@ -64,6 +64,43 @@ func TestAnotherLogsSmallChangePassesPayloadsThatAreOnTheirWay(t *testing.T) {
 	})
 }
 
+func TestAnotherLogsPayloadPassesAConnectionThatStandsStill(t *testing.T) {
+	t.Parallel()
+	setup{shards: 2, nodes: replicas}.run(t, func(w *world) {
+		held, other := w.finish(w.beginTakeover(0, "r0", replicas)), w.finish(w.beginTakeover(1, "r0", replicas))
+		time.Sleep(time.Second)
+		w.net.SetMTU("r0", 0, 64<<10)
+		pos := held.Append(nil, make([]byte, volume.MaxPayload))
+		time.Sleep(20 * time.Millisecond)
+		w.check(other.Wait(w.within(20*time.Millisecond), other.Append(nil, make([]byte, lightOffer+1))))
+		if held.Committed() >= pos {
+			t.Fatal("the first payload was not held up")
+		}
+	})
+}
+
+func TestARecordThatOvertakesOnAnotherConnectionIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	setup{nodes: replicas}.run(t, func(w *world) {
+		l := w.takeover("r0", replicas)
+		time.Sleep(time.Second)
+		envelope, addr, err := l.service.address(w.nodes["r1"].volume.ID())
+		w.check(err)
+		verdicts := make(chan verdict, 2)
+		for _, route := range []int{firstHeavy, lightRoute} {
+			o := offer{Segment: l.id, From: l.from, First: l.Last() + 1 + ident.Pos(route), Count: 1}
+			batch := &offerBatch{Envelope: envelope, Serial: 1, After: uint64(route), Offers: []offer{o}, Sizes: []uint32{1, 0}}
+			appendOver(route).Start(l.service.options.Peers, addr, batch, callTimeout, func(a *answerBatch, err error) {
+				verdicts <- must(a, err).Answers[0].Verdict
+			}, []byte("x"))
+			time.Sleep(overtakeWait / 2)
+		}
+		if first, second := <-verdicts, <-verdicts; first != taken || second != taken {
+			t.Errorf("the verdicts are %v and %v, and both should be %v", first, second, taken)
+		}
+	})
+}
+
 func TestAPayloadThatWasSentAheadIsStoredWholeWhateverBecomesOfItsPieces(t *testing.T) {
 	t.Parallel()
 	setup{nodes: replicas}.run(t, func(w *world) {

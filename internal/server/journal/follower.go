@@ -99,15 +99,17 @@ func (f *follower) fill(b *batch) {
 	l := f.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	route := f.route()
 	f.scheduled[b.route] = false
 	if f.paused || f.refused.Load() || l.err != nil {
 		return
 	}
-	if f.route() != b.route {
+	if route != b.route {
 		f.schedule()
 		return
 	}
 	o := f.standing()
+	b.follows = b.follows || f.sent.Pos > f.acked.Pos
 	o.First, f.sentTrim, f.sentEnough = f.sent.Pos+1, o.Trim, o.Enough != nil
 	for before := b.bytes; !maxOfferBytes.Reached(b.bytes-before) && !b.full(); {
 		record, ok := l.tail.at(f.sent.Pos + 1)
@@ -303,6 +305,7 @@ type batch struct {
 	records   []volume.Record
 	bytes     int64
 	route     int
+	follows   bool // one of its logs has earlier records in flight
 	addr      string
 	sentAt    clock.Instant
 }
@@ -313,6 +316,5 @@ func (b *batch) add(f *follower, o offer) {
 
 // full reports whether the batch has reached a bound. Its last record may take it past maxBatchBytes.
 func (b *batch) full() bool {
-	return b.route == expressRoute && b.bytes >= expressBytes ||
-		maxBatchBytes.Reached(b.bytes) || maxBatchRecords.Reached(max(len(b.records), len(b.Offers)))
+	return maxBatchBytes.Reached(b.bytes) || maxBatchRecords.Reached(max(len(b.records), len(b.Offers)))
 }

@@ -107,7 +107,8 @@ type dueReport struct {
 // offerBatch has the records of all its offers, in order, as its payload.
 type offerBatch struct {
 	Envelope envelope
-	// Serial numbers an owner's batches. After is the one before, if that was still in flight.
+	// Serial numbers an owner's batches. After is set if earlier records of one of the logs were still in flight.
+	// Release 0.3.0 then waits for the batch with that serial.
 	Serial, After uint64
 	Offers        []offer
 	Sizes         []uint32

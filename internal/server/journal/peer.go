@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// pipelineDepth batches may be in flight to a peer, or lightDepth while they hold under lightBytes in all. Beyond
+	// pipelineDepth batches may be in flight on a route, or lightDepth while they hold under lightBytes in all. Beyond
 	// that, offers gather into larger ones, and may wait for up to a round trip.
 	pipelineDepth = 4
 	lightDepth    = 8
@@ -66,17 +66,7 @@ type peer struct {
 	commitTime     commitTime // as last heard
 	backlog        backlog
 	routes         [routes]route
-}
-
-// route is one way to a peer, with the followers that wait for it.
-type route struct {
-	ordering                sync.Mutex // keeps batches in order on their way to this node's own volume, or on the express route
-	building                sync.Mutex // makes the order of serials that of the records, and guards lastSerial
-	lastSerial              uint64
-	inFlight, bytesInFlight atomic.Int64
-
-	mu    sync.Mutex // guards queue
-	queue []*follower
+	ordering       sync.Mutex // keeps batches in order on their way to this node's own volume
 }
 
 // peer returns the peer for a volume. The caller holds mu.
@@ -101,13 +91,6 @@ func (p *peer) fill() float64 {
 	return 0
 }
 
-// enqueue is followed by send or wake.
-func (r *route) enqueue(f *follower) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.queue = append(r.queue, f)
-}
-
 // wake is send for the holder of a lock.
 func (p *peer) wake() {
 	if !p.woken.Swap(true) {
@@ -118,22 +101,9 @@ func (p *peer) wake() {
 	}
 }
 
-// dequeue returns the follower whose turn it is, or nil.
-func (r *route) dequeue() *follower {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.queue) == 0 {
-		return nil
-	}
-	f := r.queue[0]
-	r.queue[0] = nil
-	r.queue = r.queue[1:]
-	return f
-}
-
 // sendOrWake leaves a busy peer to another goroutine, so that the caller's next records can join the same batch.
 func (p *peer) sendOrWake() {
-	if p.local() || p.routes[mainRoute].inFlight.Load() < busyDepth {
+	if batches, _ := p.inFlight(lightRoute); p.local() || batches < busyDepth {
 		p.send()
 	} else {
 		p.wake()
@@ -147,41 +117,23 @@ func (p *peer) send() {
 		}
 		return
 	}
-	for p.startExpress() {
-	}
-	for b := p.nextBatch(mainRoute); b != nil; b = p.nextBatch(mainRoute) {
-		if b.bytes > smallBatch {
-			p.service.spawn(func() { p.start(b) })
-		} else {
-			p.start(b)
+	for route := range routes {
+		for b := p.nextBatch(route); b != nil; b = p.nextBatch(route) {
+			if b.bytes > smallBatch {
+				p.service.spawn(func() { p.start(b) })
+			} else {
+				p.start(b)
+			}
 		}
 	}
-}
-
-// startExpress starts a batch on the express route, and reports whether there was one.
-func (p *peer) startExpress() bool {
-	r := &p.routes[expressRoute]
-	r.ordering.Lock()
-	b := p.nextBatch(expressRoute)
-	var err error
-	if b != nil {
-		err = p.call(b)
-	}
-	r.ordering.Unlock()
-	if err != nil {
-		p.landing(b)(nil, err)
-	}
-	return b != nil
-}
-
-func (r *route) hasRoom() bool {
-	batches := r.inFlight.Load()
-	return batches < pipelineDepth || batches < lightDepth && r.bytesInFlight.Load() < lightBytes
 }
 
 // nextBatch takes offers from the followers in turn. It returns a batch that counts as in flight, or nil.
 func (p *peer) nextBatch(route int) *batch {
 	r := &p.routes[route]
+	if !r.awaited.Load() {
+		return nil
+	}
 	r.building.Lock()
 	defer r.building.Unlock()
 	if !r.hasRoom() || p.ctx.Err() != nil {
@@ -200,13 +152,9 @@ func (p *peer) nextBatch(route int) *batch {
 		return nil
 	}
 	r.bytesInFlight.Add(b.bytes)
-	pipelined := r.inFlight.Add(1) > 1
-	if route == expressRoute {
-		b.Serial = expressSerial
-		return b
-	}
-	if b.Serial = p.service.serial.Add(1); pipelined {
-		b.After = r.lastSerial
+	r.inFlight.Add(1)
+	if b.Serial = p.service.serial.Add(1); b.follows {
+		b.After = max(r.lastSerial, 1)
 	}
 	r.lastSerial = b.Serial
 	return b
@@ -230,20 +178,19 @@ func (p *peer) call(b *batch) error {
 	var parts [][]byte
 	b.Sizes, parts = joinRecords(b.records)
 	timeout := callTimeout
-	if p.routes[b.route].bytesInFlight.Load() >= lightBytes {
+	if _, bytes := p.inFlight(lightRoute); bytes >= lightBytes {
 		timeout = loadedTimeout
 	}
-	appendMethods[b.route].Start(p.service.options.Peers, b.addr, &b.offerBatch, timeout, p.landing(b), parts...)
+	appendOver(b.route).Start(p.service.options.Peers, b.addr, &b.offerBatch, timeout, p.landing(b), parts...)
 	return nil
 }
 
 // storeNext gives this node's own volume a batch, and reports whether there was one.
 func (p *peer) storeNext() bool {
-	r := &p.routes[mainRoute]
-	r.ordering.Lock()
-	b := p.nextBatch(mainRoute)
+	p.ordering.Lock()
+	b := p.nextBatch(lightRoute)
 	if b == nil {
-		r.ordering.Unlock()
+		p.ordering.Unlock()
 		return false
 	}
 	var answers []answer
@@ -251,7 +198,7 @@ func (p *peer) storeNext() bool {
 	if err == nil {
 		answers, err = p.service.takeOffers(&b.offerBatch, b.records)
 	}
-	r.ordering.Unlock()
+	p.ordering.Unlock()
 	p.service.answerOnceSynced(&b.offerBatch, answers, err, p.landing(b))
 	return true
 }

@@ -14,12 +14,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
-const (
-	// overtakeWait is how long a batch waits for the one sent before it, which may have been lost.
-	overtakeWait = 100 * time.Millisecond
-	// epochWait is how long a seal waits for the configuration that declares its segment.
-	epochWait = 250 * time.Millisecond
-)
+// epochWait is how long a seal waits for the configuration that declares its segment.
+const epochWait = 250 * time.Millisecond
 
 // replica is a segment that the configuration puts on this volume. Only its receipt outlives the process: a restart is a seal.
 type replica struct {
@@ -39,6 +35,8 @@ type replica struct {
 	// issued is set if this boot is the segment's owner, and writes no more of it. It is all that it has written.
 	issued *progress
 
+	lackedRoom bool // its next record has been refused, since the volume was full
+
 	wanted   ident.Pos // to be fetched from the other replicas
 	fetching bool
 	large    bool // it has been found to lack more than a smallSegment
@@ -48,8 +46,7 @@ func (r *replica) stream() volume.StreamID { return volume.StreamID(r.id) }
 
 // sender is an owner that appends to this volume.
 type sender struct {
-	applied   uint64        // the serial of its newest batch to have been queued
-	advanced  chan struct{} // if anyone waits: closed when applied rises
+	advanced  chan struct{} // if anyone waits: closed when a batch is taken
 	assembly  *assembly     // or nil
 	lastWrite clock.Instant // or heartbeat that told of waiting changes
 	waiting   int64         // as in its last heartbeat
@@ -118,7 +115,7 @@ func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *off
 		defer s.volume.SyncThen(func(error) { assemblies.Put(lent) })
 	}
 	if batch.After != 0 {
-		s.awaitBatch(ctx, batch.Envelope.From, batch.After)
+		s.awaitEarlier(ctx, batch)
 	}
 	answers, err := s.takeOffers(batch, records)
 	s.answerOnceSynced(batch, answers, err, reply)
@@ -150,34 +147,6 @@ func (s *Service) answerOnceSynced(batch *offerBatch, answers []answer, failure 
 	})
 }
 
-// awaitBatch puts pipelined batches back in order. It only saves resending: a replica takes no record after a gap.
-func (s *Service) awaitBatch(ctx context.Context, from ident.Boot, serial uint64) {
-	var late <-chan time.Time
-	for {
-		s.mu.Lock()
-		owner := s.sender(from)
-		if owner.applied >= serial {
-			s.mu.Unlock()
-			return
-		}
-		if owner.advanced == nil {
-			owner.advanced = make(chan struct{})
-		}
-		advanced := owner.advanced
-		s.mu.Unlock()
-		if late == nil {
-			late = time.After(overtakeWait)
-		}
-		select {
-		case <-advanced:
-		case <-late:
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 func (s *Service) sender(boot ident.Boot) *sender {
 	if s.senders[boot] == nil {
 		s.senders[boot] = &sender{}
@@ -199,13 +168,9 @@ func (s *Service) takeOffers(batch *offerBatch, records []volume.Record) ([]answ
 	}
 	if batch.Serial == 0 { // a heartbeat
 		owner.waiting = batch.Waiting
-	}
-	if batch.Serial > owner.applied {
-		owner.applied = batch.Serial
-		if owner.advanced != nil {
-			close(owner.advanced)
-			owner.advanced = nil
-		}
+	} else if owner.advanced != nil {
+		close(owner.advanced)
+		owner.advanced = nil
 	}
 	for i := range batch.Offers {
 		o := &batch.Offers[i]
@@ -249,6 +214,9 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 		overdraft = s.room().overdraft()
 	}
 	err := s.volume.Overdraw(overdraft, r.stream(), o.First, records...)
+	if len(records) > 0 && !errors.Is(err, volume.ErrGap) {
+		r.lackedRoom = errors.Is(err, volume.ErrFull)
+	}
 	if errors.Is(err, volume.ErrGap) || errors.Is(err, volume.ErrFull) {
 		return notTaken, nil
 	}

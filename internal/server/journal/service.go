@@ -117,7 +117,6 @@ func New(o Options) (*Service, error) {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.admission.clock = o.Clock
-	s.serial.Store(expressSerial)
 	s.view.Store(&view{Config: &config.Config{}, replaced: make(chan struct{})})
 	appendMethod.HandleLater(o.Server, s.handleAppend)
 	heartbeatMethod.Handle(o.Server, s.handleHeartbeat)
