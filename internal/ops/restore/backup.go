@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,10 +62,16 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
+	// A snapshot of this name is from a backup that was killed. If that backup still runs instead, this one takes its place.
+	temporary := fmt.Sprintf("backup-%08x", v.ID)
+	if o.Snapshot != temporary {
+		if err := o.deleteSnapshot(ctx, temporary); err != nil {
+			return "", err
+		}
+	}
 	if o.Snapshot == "" {
-		o.Snapshot = fmt.Sprintf("backup-%08x", v.ID)
-		// One of that name is from a backup that was killed. If that backup still runs instead, this one takes its place.
-		if err := cmp.Or(o.deleteSnapshot(ctx), o.Cluster.CreateSnapshot(ctx, o.Snapshot, o.Waiting)); err != nil {
+		o.Snapshot = temporary
+		if err := o.Cluster.CreateSnapshot(ctx, o.Snapshot, o.Waiting); err != nil {
 			return "", err
 		}
 		own, err := o.Cluster.FindSnapshots(ctx, o.Snapshot)
@@ -93,8 +98,8 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	return c.name(), o.Cluster.NoteBackup(ctx, taken, o.Waiting)
 }
 
-func (o BackupOptions) deleteSnapshot(ctx context.Context) error {
-	numbers, err := o.Cluster.FindSnapshots(ctx, o.Snapshot)
+func (o BackupOptions) deleteSnapshot(ctx context.Context, name string) error {
+	numbers, err := o.Cluster.FindSnapshots(ctx, name)
 	if errors.Is(err, admin.ErrNoSnapshot) {
 		return nil
 	} else if err != nil {

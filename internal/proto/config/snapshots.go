@@ -257,3 +257,9 @@ func (s *Snapshots) SetSeries(every time.Duration, keep int) error {
 	}
 	return nil
 }
+
+// CountSince returns how many of the kept snapshots were taken after a time.
+func (s *Snapshots) CountSince(t time.Time) int {
+	older, _ := slices.BinarySearchFunc(s.Kept, t.UnixNano(), func(one Snapshot, at int64) int { return cmp.Compare(one.At, at) })
+	return len(s.Kept) - older
+}

@@ -30,6 +30,9 @@ const (
 	// settleFor keeps a flush away from chunks that are probably still being written, which it would write twice.
 	settleFor = 5 * time.Second
 
+	// flushPerSnapshot allows for one more PUT in a row, since a chunk's versions are flushed one after the other.
+	flushPerSnapshot = time.Second
+
 	// SpareNothing is the Work.SpareAfter of a flush that takes unlinked files too.
 	SpareNothing = ident.Pos(math.MaxUint64)
 )
@@ -58,6 +61,8 @@ type Shard struct {
 	Patches, DirtyBytes int64
 	RecordBytes         int64 // about what each untrimmed record holds beside its payload
 	Spared              Spared
+	// Snapshots counts those that have been taken since OldestPatch.
+	Snapshots int
 	// Vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	Vacate ident.Pos
 
@@ -113,7 +118,7 @@ func Decide(s *Shard) (work Work) {
 		oldest = s.Trimmed + 1
 	}
 	age, held := s.Ages.Of(oldest), dirty+int64(s.Last-s.Trimmed)*s.RecordBytes
-	overdue := s.pressed(held, age) || age >= s.FlushAfter
+	overdue := s.pressed(held, age) || age+time.Duration(s.Snapshots)*flushPerSnapshot >= s.FlushAfter
 	if s.Pressure > HighPressure {
 		work.Pressing = held
 	}

@@ -52,6 +52,7 @@ func TestDecide(t *testing.T) {
 	}{
 		"a little, lately, waits":               {dirtyFor(60, mib, nil), Work{SpareAfter: sparing}},
 		"a little, for long, goes":              {dirtyFor(120, mib, nil), flush(last, sparing)},
+		"many snapshots make it go sooner":      {dirtyFor(30, mib, func(s *Shard) { s.Snapshots = 90 }), flush(last, sparing)},
 		"much goes once it has settled":         {dirtyFor(10, 16*mib, nil), flush(last-5, sparing)},
 		"much that is still growing waits":      {dirtyFor(9, 16*mib, nil), Work{SpareAfter: sparing}},
 		"many patches count as much":            {dirtyFor(10, mib, func(s *Shard) { s.Patches = 8193 }), flush(last-5, sparing)},

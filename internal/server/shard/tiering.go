@@ -210,6 +210,9 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	if s.Stuck = o.tiering.stuck.Load(); s.Stuck || o.tiering.trouble.Load() != nil { // A failing flush is tried until it works.
 		s.FlushAfter = 0
 	}
+	if s.Patches > 0 && summary.Marked > s.OldestPatch {
+		s.Snapshots = o.host.config.Load().Snapshots.CountSince(o.host.Clock.Wall().Add(-s.Ages.Of(max(s.OldestPatch, s.Spared.Through))))
+	}
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
 	work := flushpolicy.Decide(&s)
 	o.tiering.pressing.Store(work.Pressing)
