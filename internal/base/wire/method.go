@@ -37,7 +37,7 @@ const (
 	Background
 	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
 	Probe
-	// Wide is the first of WideLanes, over which a node spreads the large records that it replicates.
+	// Wide is the first of WideLanes, over which large writes and their copies are spread.
 	Wide
 )
 

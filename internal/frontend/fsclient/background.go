@@ -35,6 +35,8 @@ func newBackground() *background {
 	return b
 }
 
+const leastBulky = 256 << 10
+
 func (b *background) windowFor(payload []byte) *sendWindow {
 	if len(payload) >= leastBulky {
 		return &b.bulky

@@ -131,8 +131,8 @@ type Client struct {
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
-	background  *background  // or nil
-	bulkyWrites atomic.Int64 // in flight
+	background *background // or nil
+	writeLanes writeLanes
 
 	life    context.Context //nolint:containedctx // the client's lifetime
 	stop    context.CancelFunc

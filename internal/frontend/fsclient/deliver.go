@@ -23,8 +23,6 @@ const (
 	inquireEvery = fsop.KeepRepliesFor / 4
 	// largestResent is the payload that costs less to send in vain than to ask first whether an owner is there.
 	largestResent = 16 << 10
-	// While a write of leastBulky is under way, those up to largestResent pass it on another connection.
-	leastBulky = 256 << 10
 )
 
 var errOutcomeUnknown = errors.New("a change went unanswered for so long that its outcome is unknown")
@@ -156,11 +154,9 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		method = fsop.Put
 	}
 	c, ticket := d.client, d.change.Ticket
-	if len(payload) >= leastBulky {
-		c.bulkyWrites.Add(1)
-		defer c.bulkyWrites.Add(-1)
-	} else if (method == fsop.ApplyWrite || method == fsop.Put) && len(payload) <= largestResent && c.bulkyWrites.Load() > 0 {
-		method.Lane = wire.Control
+	if method == fsop.ApplyWrite || method == fsop.Put {
+		method.Lane = c.writeLanes.enter(addr, len(payload))
+		defer c.writeLanes.leave(addr, method.Lane, len(payload))
 	}
 	early := &earlyAnswer{}
 	if !ticket.Retry {

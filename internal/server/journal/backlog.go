@@ -103,7 +103,12 @@ func (b *backlog) decay(now clock.Instant) {
 // keepsUp reports whether the replica would acknowledge another record of the lane soon. It needs no lock.
 func (f *follower) keepsUp(lane int, now clock.Instant) bool {
 	b := &f.peer.backlog
-	over := b.bytes[lane].Load() + f.stuckBytes[lane].Load() - leastBacklog
+	return b.allows(lane, b.bytes[lane].Load()+f.stuckBytes[lane].Load(), now)
+}
+
+// allows reports whether the volume would soon acknowledge so many bytes of a lane.
+func (b *backlog) allows(lane int, bytes int64, now clock.Instant) bool {
+	over := bytes - leastBacklog
 	if over < 0 {
 		return true
 	}

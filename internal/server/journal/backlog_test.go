@@ -70,7 +70,7 @@ func TestAnotherLogsPayloadPassesAConnectionThatStandsStill(t *testing.T) {
 		held, other := w.finish(w.beginTakeover(0, "r0", replicas)), w.finish(w.beginTakeover(1, "r0", replicas))
 		time.Sleep(time.Second)
 		w.net.SetMTU("r0", 0, 64<<10)
-		pos := held.Append(nil, make([]byte, volume.MaxPayload))
+		pos := held.Append(nil, make([]byte, spillFrom))
 		time.Sleep(20 * time.Millisecond)
 		w.check(other.Wait(w.within(20*time.Millisecond), other.Append(nil, make([]byte, lightOffer+1))))
 		if held.Committed() >= pos {

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -84,10 +85,18 @@ func (f *follower) route() int {
 	if last, _ := l.tail.at(l.tail.last()); p.ahead.Load().isFor(last) {
 		return firstHeavy
 	}
-	best := firstHeavy
-	for route := best + 1; route < routes && p.routes[best].bytesInFlight.Load() >= spillFrom; route++ {
-		if p.routes[route].bytesInFlight.Load() < p.routes[best].bytesInFlight.Load() {
-			best = route
+	return p.heavyRoute()
+}
+
+// heavyRoute returns the first that has little in flight, or else the emptiest. A peer that lags is given no further
+// connection, since that would only take more of its link from its own clients.
+func (p *peer) heavyRoute() int {
+	_, all := p.inFlight(firstHeavy)
+	lags := !p.backlog.allows(largeLane, all, p.service.clock.Now())
+	best, least := firstHeavy, int64(math.MaxInt64)
+	for route := firstHeavy; route < routes && least >= spillFrom; route++ {
+		if bytes := p.routes[route].bytesInFlight.Load(); bytes < least && (bytes > 0 || !lags) {
+			best, least = route, bytes
 		}
 	}
 	return best
