@@ -146,6 +146,9 @@ func (c *Cache) Read(name chunk.Name, want Range) (data []byte, lacking Range) {
 	return found.data, found.lacking
 }
 
+// HasSomeOf reports whether any of a chunk has been kept. It does not touch the disk.
+func (c *Cache) HasSomeOf(name chunk.Name) bool { return c != nil && c.index.touch(name) }
+
 // Keep queues the bytes of a Range that starts at from, and nobody may change them afterwards. It waits only while the
 // queue is full and the disk is working it off.
 func (c *Cache) Keep(name chunk.Name, from int, data []byte) {

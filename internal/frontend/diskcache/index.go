@@ -52,12 +52,14 @@ func (x *index) set(name chunk.Name, space, used int64) {
 	x.files[i] = indexed{name, space, used}
 }
 
-func (x *index) touch(name chunk.Name) {
+func (x *index) touch(name chunk.Name) (known bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if i, known := x.places[name]; known {
+	i, known := x.places[name]
+	if known {
 		x.files[i].used = time.Now().UnixNano()
 	}
+	return known
 }
 
 // evict takes a file out of the index, for the caller to remove.

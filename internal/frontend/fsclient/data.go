@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
@@ -29,9 +30,9 @@ const (
 
 // dataCache holds parts of chunks. A chunk's name never changes its bytes, so nothing here is ever revoked.
 type dataCache struct {
-	windows  table[window]
-	disk     *diskcache.Cache // nil if there is none
-	fetching atomic.Int64     // bytes
+	windows table[window]
+	disk    *diskcache.Cache // nil if there is none
+	inflow  inflow
 	// flushed has the first windows' ids of some chunks for which readFresh has failed.
 	flushed [256]atomic.Uint64
 }
@@ -121,6 +122,10 @@ func (w *window) entry() *entry[window] {
 	return &entry[window]{extra: uint32(size), value: *w}
 }
 
+func (c *Client) nameOf(ino ident.Ino, ref fsop.ChunkRef) chunk.Name {
+	return chunk.Name{Cache: c.router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}
+}
+
 // want starts to fetch what the cache lacks of a range of a file. The range lies within one window.
 func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64) (span, error) {
 	ref, err := c.chunkAt(ctx, inode, offset/chunk.Size)
@@ -129,7 +134,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	if err != nil || s.from >= s.to {
 		return span{}, err
 	}
-	name := chunk.Name{Cache: c.router.Table().CacheID, Ino: inode.Ino, Index: ref.Index, Version: ref.Version}
+	name := c.nameOf(inode.Ino, ref)
 	id := windowID(name, s.from)
 	if e := c.data.windows.get(id); e != nil && e.value.name == name {
 		if s.extents = e.value.covering(s.from, s.to); s.extents != nil {
@@ -153,7 +158,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		return w.entry()
 	})
 	for _, e := range added {
-		c.data.fetching.Add(int64(e.to - e.from))
+		c.data.inflow.begin(e.to - e.from)
 		fresh := ref.Fresh && (e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
 		c.spawn(func() { c.fetch(name, e, fresh) })
 	}
@@ -181,7 +186,7 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 		}
 	}
 	e.data = data
-	c.data.fetching.Add(-int64(e.to - e.from))
+	c.data.inflow.end(e.to-e.from, len(data), c.clock.Now())
 	close(e.done)
 }
 

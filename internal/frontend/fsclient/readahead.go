@@ -40,6 +40,7 @@ type stream struct {
 	run     uint64 // bytes read in sequence
 	// Read-ahead has asked for the range from aheadFrom to aheadTo.
 	aheadFrom, aheadTo uint64
+	loadedTo           uint64 // the first chunk that the nodes have not been told to load
 	// halvings shrinks the read-ahead each time that some of it is evicted unread.
 	halvings uint
 	paged    bool   // the reads fill a kernel's pages
@@ -51,10 +52,10 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.version != file.DataVersion {
-		s.version, s.aheadFrom, s.aheadTo = file.DataVersion, 0, 0
+		s.version, s.aheadFrom, s.aheadTo, s.loadedTo = file.DataVersion, 0, 0, 0
 	}
 	if skew := min(s.run, maxSkew); offset > s.next+skew || offset+skew < s.next {
-		s.next, s.run, s.aheadFrom, s.aheadTo, s.halvings = end, 0, 0, 0, 0
+		s.next, s.run, s.aheadFrom, s.aheadTo, s.loadedTo, s.halvings = end, 0, 0, 0, 0, 0
 		return 0, 0
 	}
 	if end > s.next {
@@ -118,7 +119,7 @@ func (f *File) ExpectStream(ctx context.Context) {
 	f.readOnce.Store(true)
 	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
 		inode := packed.unpack()
-		for from := uint64(0); from < min(inode.Size, chunk.Size); from += windowSize {
+		for from := uint64(0); from < min(inode.Size, chunk.Size) && f.client.data.inflow.hasRoom(f.client.data.windows.limit, f.client.clock.Now()); from += windowSize {
 			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size)) // the read meets any error again
 		}
 	}
@@ -150,13 +151,34 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 		c.dropWindow(ctx, inode, offset-min(offset, maxSkew))
 	}
 	for ; from < to; from = windowEnd(from) {
-		if c.data.fetching.Load() > fetching {
+		if !c.data.inflow.hasRoom(fetching, c.clock.Now()) {
 			f.stream.stoppedAt(from)
+			f.loadAhead(ctx, inode, from, to)
 			return
 		}
 		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to)); err != nil {
 			f.stream.stoppedAt(from)
 			return
+		}
+	}
+}
+
+// loadAhead has the nodes fetch the chunks that begin in a range for which the link has no room yet. The wait for the bucket
+// then passes meanwhile.
+func (f *File) loadAhead(ctx context.Context, inode *fsop.Inode, from, to uint64) {
+	c, s := f.client, &f.stream
+	s.mu.Lock()
+	first, end := max(s.loadedTo, (from+chunk.Size-1)/chunk.Size), (to+chunk.Size-1)/chunk.Size
+	s.loadedTo = max(first, end)
+	s.mu.Unlock()
+	for index := first; index < end; index++ {
+		ref, _ := c.chunkAt(ctx, inode, index) // The read meets any error again.
+		if name := c.nameOf(inode.Ino, ref); ref.Length > 0 && !ref.Fresh && !c.data.disk.HasSomeOf(name) {
+			c.spawn(func() {
+				ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
+				defer cancel()
+				_ = c.chunks.Load(ctx, name, 0)
+			})
 		}
 	}
 }

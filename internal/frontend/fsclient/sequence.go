@@ -161,7 +161,7 @@ func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64, readIn time
 	for _, ref := range inode.Chunks {
 		if ref.Index*chunk.Size < bytes {
 			loading.Go(func() {
-				_ = c.chunks.Load(ctx, chunk.Name{Cache: c.router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}, readIn)
+				_ = c.chunks.Load(ctx, c.nameOf(ino, ref), readIn)
 			})
 		}
 	}

@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -13,9 +12,6 @@ import (
 )
 
 // Bytes that only the log has come from its replica in the reader's zone, if the owner names one, and otherwise from the owner.
-
-// freshTimeout is how long an owner or a replica gets. A cache node may have the bytes even if the owner is gone.
-const freshTimeout = 500 * time.Millisecond
 
 // nearReplicas remembers where the owners of a few files have sent this reader, which saves asking them for each read.
 type nearReplicas [64]atomic.Pointer[nearReplica]
@@ -32,44 +28,38 @@ func (r *Reader) ReadFresh(ctx context.Context, name chunk.Name, offset, length 
 	near := remembered.Load()
 	for range 2 {
 		if near != nil && near.ino == name.Ino && length >= fsop.LeastNearRead {
-			if data := r.watchdog.readNear(ctx, near.addr, request); data != nil {
+			if data, _ := r.watchdog.callFresh(ctx, fsop.ReadNear, near.addr, request); data != nil {
 				return data
 			}
 			remembered.CompareAndSwap(near, nil)
 		}
-		reply, data, err := callFresh(ctx, fsop.ReadFresh, r.options.Client, r.options.Router.Addr(name.Ino.Shard()), request)
-		if err != nil || reply.Near == "" {
+		data, addr := r.watchdog.callFresh(ctx, fsop.ReadFresh, r.options.Router.Addr(name.Ino.Shard()), request)
+		if addr == "" {
 			return data
 		}
-		near, request.Zone = &nearReplica{name.Ino, reply.Near}, ""
+		near, request.Zone = &nearReplica{name.Ino, addr}, ""
 		remembered.Store(near)
 	}
 	return nil
 }
 
-// callFresh verifies the bytes of a reply that names no replica.
-func callFresh(ctx context.Context, method wire.Method[fsop.FreshRequest, fsop.FreshReply], client *wire.Client, addr string, request *fsop.FreshRequest) (*fsop.FreshReply, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, freshTimeout*time.Duration(max(1, request.Length/fsop.MaxIO)))
-	defer cancel()
-	reply, data, err := method.Call(ctx, client, addr, request)
-	if err == nil && reply.Near == "" && (len(data) != int(request.Length) || chunk.Sum(data) != reply.Sum) {
-		err = errBadCopy
+// callFresh verifies the bytes of a reply that names no replica. It gives a node up once that is silent, and not after a fixed
+// time: on a full link, the bytes would then cross it twice.
+func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshRequest, fsop.FreshReply], addr string, request *fsop.FreshRequest) (data []byte, near string) {
+	if !w.trusts(addr) {
+		return nil, ""
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return reply, data, nil
-}
-
-// readNear returns nil if the replica fails, or has lately been silent.
-func (w *watchdog) readNear(ctx context.Context, addr string, request *fsop.FreshRequest) (data []byte) {
-	if w.trusts(addr) {
-		_ = w.call(ctx, addr, 1, func(ctx context.Context) (err error) {
-			_, data, err = callFresh(ctx, fsop.ReadNear, w.client, addr, request)
+	_ = w.call(ctx, addr, 1, func(ctx context.Context) error { // The caller has another way.
+		reply, payload, err := method.Call(ctx, w.client, addr, request)
+		if err != nil {
 			return err
-		})
-	}
-	return data
+		}
+		if near = reply.Near; len(payload) == int(request.Length) && chunk.Sum(payload) == reply.Sum {
+			data = payload
+		}
+		return nil
+	})
+	return data, near
 }
 
 // isInLog reports whether a chunk's owner promptly says that only the log has it. It asks by reading none of its bytes.
@@ -111,7 +101,7 @@ func (s *Service) askOwner(ctx context.Context, name chunk.Name) (chunk.Location
 			s.fromOwner.Add(1)
 			return chunk.Location{}, whole, nil
 		}
-		if data := s.watchdog.readNear(ctx, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length}); data != nil {
+		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length}); data != nil {
 			s.fromOwner.Add(1)
 			return chunk.Location{}, chunk.AddSums(name, data), nil
 		}
