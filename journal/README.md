@@ -67,6 +67,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [The read path](read-path.md)
 - [How much a tile fetches](tile-reads.md)
 - [Following a reader from frame to frame](sequences.md)
+- [Reading over a full link](full-links.md)
 - [Prefetching folders and small files](prefetching.md)
 - [Look-ups in shards that do not fit in memory](cold-metadata.md)
 

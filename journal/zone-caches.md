@@ -57,5 +57,5 @@ A node now asks the owner before it refers a long read. A tile is still referred
 `status` could show a share over 100%, because it counted the bases that flushes read back. Those are now left out.
 
 ## Still open
-A frame that is first read just after its flush comes from its first holder, so it crosses two times in three. The bucket would be cheaper, but takes 50 to 200 ms.
+A flush leaves its chunks in the owner's zone, so a frame that is first read just afterwards crosses two times in three. The bucket would be cheaper, but takes 50 to 200 ms.
 A chunk that has both a base and later changes, or that is a clone's, is still put together by its owner, and crosses whole.

@@ -27,10 +27,11 @@ type link struct {
 	stamp     func() clock.Instant
 	noteStamp func(header)
 
-	heard   atomic.Bool // bytes have arrived since the watch last looked
-	ponged  atomic.Bool // among them a pong, which shows that the peer receives
-	crowded atomic.Bool // frames have lately arrived several at a time
-	posted  atomic.Bool // frames may be queued that nobody is about to write
+	received atomic.Uint64 // bytes, but for those of notices
+	heard    atomic.Bool   // bytes have arrived since the watch last looked
+	ponged   atomic.Bool   // among them a pong, which shows that the peer receives
+	crowded  atomic.Bool   // frames have lately arrived several at a time
+	posted   atomic.Bool   // frames may be queued that nobody is about to write
 
 	// These belong to the reading goroutine.
 	scratch        [headerSize]byte

@@ -59,6 +59,7 @@ func (l *link) read(p []byte) error {
 			return err
 		}
 		if l.socket.expected -= n; l.answering {
+			l.received.Add(uint64(n))
 			l.heard.Store(true)
 		}
 		l.acknowledge(n)

@@ -96,3 +96,16 @@ func (c *Client) Crowded(addr string) bool {
 	}
 	return false
 }
+
+// ReceivedData returns a count that changes whenever replies arrive from addr on the lanes for data. On a full link that
+// shows life sooner than any ping.
+func (c *Client) ReceivedData(addr string) (bytes uint64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, lane := range []Lane{Bulk, Background} {
+		if conn := c.conns[endpoint{addr, lane}]; conn != nil {
+			bytes += conn.received.Load()
+		}
+	}
+	return bytes
+}

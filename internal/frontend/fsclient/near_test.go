@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-func (f *freshFile) crossedBytes() (bytes uint64) {
+func (f *freshFile) traffic() (total wire.ReadTraffic) {
 	for _, name := range f.cluster.Names("nodes") {
-		bytes += f.cluster.Joined(name).Stats().Reads.CrossZoneBytes
+		sent := f.cluster.Joined(name).Stats().Reads
+		total.Bytes, total.CrossZoneBytes = total.Bytes+sent.Bytes, total.CrossZoneBytes+sent.CrossZoneBytes
 	}
-	return bytes
+	return total
 }
 
 // farZone returns a zone without the file's owner.
@@ -36,7 +38,7 @@ func TestUnflushedBytesDoNotCrossZones(t *testing.T) {
 		for _, f.zone = range slices.Repeat(simcluster.Zones, 2) {
 			f.readAll(f.reader())
 		}
-		if crossed := f.crossedBytes(); crossed > 100 {
+		if crossed := f.traffic().CrossZoneBytes; crossed > 100 {
 			t.Errorf("%d bytes crossed a zone for six readers of %d", crossed, len(f.data))
 		}
 	})

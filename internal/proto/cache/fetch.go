@@ -270,17 +270,15 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, f *flight) (chu
 	return s.locate(ctx, name, func(location chunk.Location) (chunk.Summed, error) { return s.fromPackInTurn(ctx, f, name, location) })
 }
 
-// source returns the node to fill from, or nil. That is the zone's holder, or for an owner the first holder, to which
-// it sent the chunk. A popular chunk travels down a tree, so that no node sends many copies. A node waits only for nodes
-// that outrank it. All tables agree on that order, so no waits form a ring.
+// source returns the node to fill from, or nil. That is the zone's holder. A popular chunk travels down a tree, so that no
+// node sends many copies. A node waits only for nodes that outrank it. All tables agree on that order, so no waits form a ring.
 func (s *Service) source(p *placement, wanted fillRequest) *member {
 	hash, peers := placeHash(wanted.Name), p.caching
 	if wanted.Spread && s.leaving() { // its readers are still using the others that are leaving too
 		peers = p.all
 	}
-	forOwner := wanted.Location != chunk.Location{}
 	above := peers.top(hash, len(peers), func(m *member) bool {
-		return (m.zone == s.self.zone || forOwner) && m.score(hash) > s.self.score(hash) && s.watchdog.trusts(m.addr)
+		return m.zone == s.self.zone && m.score(hash) > s.self.score(hash) && s.watchdog.trusts(m.addr)
 	})
 	switch {
 	case len(above) == 0:

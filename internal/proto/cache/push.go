@@ -28,10 +28,10 @@ var (
 	leaveStepBytes = limit.Declare("bytes in a step of a leaving cache", 32<<20, 16<<10)
 )
 
-// Insert sends a whole chunk that has just been written to its first holder, in the background. It never blocks, and drops
-// the chunk if too many are waiting. Nobody may change the chunk afterwards.
+// Insert sends a whole chunk that has just been written to its holder in this zone, in the background. It never blocks, and
+// drops the chunk if too many are waiting. Nobody may change the chunk afterwards.
 func (s *Service) Insert(name chunk.Name, whole chunk.Summed) {
-	s.enqueue(named{name: name, whole: whole, queue: expected})
+	s.enqueue(named{name: name, whole: whole, queue: expected, zone: s.self.zone})
 }
 
 func (s *Service) enqueue(item named) {

@@ -149,8 +149,11 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 
 // ask makes one call, and verifies any bytes that it brings.
 func (r *Reader) ask(ctx context.Context, addr string, read *reading) (reply *readReply, data []byte, _ error) {
-	request := &read.request
-	err := r.watchdog.call(ctx, addr, min(1+read.failures, mostStretch), func(ctx context.Context) (err error) {
+	request, stretch := &read.request, min(1+read.failures, mostStretch)
+	if request.Keep { // No program waits, and another node would keep the chunk where its readers do not look.
+		stretch = mostStretch
+	}
+	err := r.watchdog.call(ctx, addr, stretch, func(ctx context.Context) (err error) {
 		var payload []byte
 		switch reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); {
 		case err != nil || reply.Redirect:

@@ -14,7 +14,7 @@ const (
 	// A call that has taken pingAfter gets its node pinged, and again each pingEvery.
 	pingAfter = 40 * time.Millisecond
 	pingEvery = 200 * time.Millisecond
-	// A call is given up when a ping has taken slowPingThreshold, or itself callTimeout.
+	// A call is given up when neither a ping nor any data has come for slowPingThreshold, or it has taken callTimeout.
 	slowPingThreshold = 150 * time.Millisecond
 	callTimeout       = 3 * time.Second
 
@@ -76,13 +76,14 @@ func (w *watchdog) silent(ctx context.Context, addr string, timeout time.Duratio
 	if ping == nil {
 		return false
 	}
+	received := w.client.ReceivedData(addr)
 	select {
 	case <-ping:
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		return node.suspect
 	case <-time.After(timeout):
-		return !w.client.Crowded(addr)
+		return !w.client.Crowded(addr) && w.client.ReceivedData(addr) == received
 	case <-ctx.Done():
 		return false
 	}

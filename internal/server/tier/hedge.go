@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -14,6 +15,9 @@ const (
 	assumedLatency  = 150 * time.Millisecond
 	leastHedgeDelay = 100 * time.Millisecond
 	hedgePerMiB     = 40 * time.Millisecond
+
+	// mostLargeHedges of GETs run at once. If more are slow, the link is probably full, and each hedge would take a share of it.
+	mostLargeHedges = 2
 
 	// A PUT is slow if it takes longer than these allow. Writers may be waiting for the journal's room that it frees.
 	promptPut       = time.Second
@@ -56,7 +60,14 @@ func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Dur
 func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
 	start := time.Now()
 	delay := max(3*time.Duration(g.getLatency.Load()), leastHedgeDelay) + perMiB(hedgePerMiB, size)
+	var sent atomic.Bool
 	body, err := g.hedged(ctx, g.readLane(ctx), size, delay, func(ctx context.Context) ([]byte, error) {
+		if sent.Swap(true) && size > leastWeight {
+			if err := g.largeHedges.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer g.largeHedges.Release(1)
+		}
 		g.gets.Add(1)
 		body, _, err := g.bucket.Get(ctx, key, part)
 		g.getBytes.Add(uint64(len(body)))

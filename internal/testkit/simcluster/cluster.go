@@ -205,8 +205,8 @@ func (c *Cluster) Client(ctx context.Context, name string, zone ident.Zone) (*fs
 
 // ClientWith is Client with options. Those that tie a client to the cluster are set here.
 func (c *Cluster) ClientWith(ctx context.Context, name string, o fsclient.Options) (*fsclient.Client, error) {
-	o.Addrs, o.Credential, o.Network = c.Addrs(), c.credentials[creds.Client], c.Net.Host(name)
-	o.Clock, o.Random, o.CacheBytes, o.Log = c.Clock(name), c.newRandom(), c.o.CacheBytes, c.o.Log.With("client", name)
+	o.Addrs, o.Credential, o.Network = c.Addrs(), c.credentials[creds.Client], cmp.Or(o.Network, c.Net.Host(name))
+	o.Clock, o.Random, o.CacheBytes, o.Log = c.Clock(name), c.newRandom(), cmp.Or(o.CacheBytes, c.o.CacheBytes), c.o.Log.With("client", name)
 	o.PID = cmp.Or(o.PID, 1) // It is part of the client's name, which must not vary between two runs of a seed.
 	client, err := fsclient.Dial(ctx, o)
 	if err != nil {

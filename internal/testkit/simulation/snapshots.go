@@ -23,7 +23,7 @@ func (r *run) startSnapshots(ctx context.Context) error {
 	if oneIn(random, 2) {
 		return nil
 	}
-	c, err := r.ClientWith(ctx, "chronicler", fsclient.Options{Zone: simcluster.Zones[0], CacheBytes: 1 << 20})
+	c, err := r.ClientWith(ctx, "chronicler", fsclient.Options{Zone: simcluster.Zones[0]})
 	if err != nil {
 		return err
 	}
