@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,30 @@ func TestJoinerWaitsForClientsToConnect(t *testing.T) {
 		if waited != test.waitsTo {
 			t.Errorf("%s: the node waited %v, not %v", name, waited, test.waitsTo)
 		}
+	}
+}
+
+func TestShardsMoveOnceThoughJoinersAreReadyAtDifferentTimes(t *testing.T) {
+	const shards, nodes = 120, 12
+	m := newModel(t, shards)
+	m.grow(0, 3)
+	m.settle(10 * time.Second)
+	m.grow(3, nodes)
+	began, owners, moves := m.now, m.c, 0
+	m.amend = func(report *planner.Report) {
+		place := slices.IndexFunc(m.c.Nodes, func(n config.Node) bool { return n.Boot == report.Boot })
+		report.Greeting = m.now-began < time.Duration(place/3)*4*time.Second
+	}
+	for m.now-began < time.Minute {
+		m.run(step)
+		for i := range m.c.Shards {
+			if m.c.Shards[i].Newest().Owner != owners.Shards[i].Newest().Owner {
+				moves++
+			}
+		}
+		owners = m.c
+	}
+	if want := shards * (nodes - 3) / nodes; moves != want {
+		t.Errorf("%d shards have moved, where %d had to", moves, want)
 	}
 }

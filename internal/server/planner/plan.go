@@ -323,9 +323,13 @@ func zoneCount(nodes []*node, counts func(*node) bool) int {
 // joinsOver reports whether the wave of joiners, if any, seems to be over. Placing shards on the first of a wave
 // would only have them moved again for the rest.
 func (p *plan) joinsOver(lull time.Duration) bool {
-	newest, longestEmpty := joinTimeout, time.Duration(0)
+	newest, longestEmpty, patience := joinTimeout, time.Duration(0), joinTimeout
 	for _, n := range p.nodes {
 		if n.dead || n.Leaving || n.ailing() {
+			continue
+		}
+		if n.State == config.Joining && n.alive() && p.awaitsClients(n) {
+			newest, patience = 0, clientsTimeout
 			continue
 		}
 		age := p.age(n.Since)
@@ -334,7 +338,7 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 			longestEmpty = max(longestEmpty, age)
 		}
 	}
-	return newest >= lull || longestEmpty >= joinTimeout
+	return newest >= lull || longestEmpty >= patience
 }
 
 // removeNodes forgets the nodes that have drained, or have long been down, once no segment needs them.
