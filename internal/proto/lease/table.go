@@ -142,13 +142,6 @@ func (t *Table) Quiet() bool {
 	return true
 }
 
-// Holders counts the terms, including those whose lease has run out.
-func (t *Table) Holders() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.members) - len(t.free) - len(t.absent)
-}
-
 // Close ends grants and renewals, and fails open recalls. Holders' leases run out no later than the owner's.
 func (t *Table) Close() {
 	t.mu.Lock()

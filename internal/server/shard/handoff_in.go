@@ -40,12 +40,6 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	defer s.previous.Store(nil)
 	connected := connectAhead(o.ctx, h.Peers, cfg, from, cfg.Segment(config.SegmentID{Shard: o.id, Epoch: o.epoch}))
 	preview, _, err := callWithRetry(o, previewMethod, from.Addr, req)
-	if err == nil && preview.Holders > 0 {
-		if err = h.pace.holders(o.ctx, preview.Holders); err == nil { // the shard may have new runs by now
-			req.Paced = true
-			preview, _, err = callWithRetry(o, previewMethod, from.Addr, req)
-		}
-	}
 	if err == nil && from != self {
 		// A run is missing if the old owner has merged it away meanwhile.
 		if err := o.warm(from.Addr, preview.Manifest); !wire.Is(err, wire.Corrupt) {

@@ -8,7 +8,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
-	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
@@ -35,25 +34,17 @@ func (h *Host) predecessor(req *handoffRequest) (*owner, error) {
 	return nil, wire.Errorf(wire.Stale, "shard %d is not served here in epoch %d", req.Shard, req.From)
 }
 
-// preview tells a successor what it can load ahead, and how many holders will have to follow the shard. It may first wait
-// for this node's pace.
+// preview tells a successor what it can load ahead. In an exodus it first flushes the shard.
 func (h *Host) preview(ctx context.Context, _ creds.Identity, req *handoffRequest, _ []byte) (*previewReply, [][]byte, error) {
 	o, err := h.predecessor(req)
 	if err != nil {
 		return nil, nil, err
 	}
-	holders := o.leases.Holders()
-	if self := h.config.Load().NodeByBoot(h.Self); req.Paced || self != nil && self.Addr == req.Addr {
-		holders = 0 // No holder has to follow, or the successor has already waited for them.
-	} else if self != nil && self.State == config.Active { // A node that is leaving lets the receivers set the pace.
-		if err := h.pace.holders(ctx, holders); err != nil {
-			return nil, nil, err
-		}
-	}
+	exodus{o}.flushAhead(ctx)
 	o.mu.Lock()
 	large := !o.life.gone() && smallExport.Exceeded(o.commits.Store().ExportBytes())
 	o.mu.Unlock()
-	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, Holders: holders, ManyLeases: o.leases.WorthCopying()}, nil, nil
+	return &previewReply{Manifest: o.log.LastCheckpoint().Manifest, Large: large, ManyLeases: o.leases.WorthCopying()}, nil, nil
 }
 
 // handleTransfer stops the owner for good, and returns all that its successor needs.

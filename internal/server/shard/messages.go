@@ -83,7 +83,7 @@ type handoffRequest struct {
 	From, To  ident.Epoch
 	Addr      string
 	Copy      copySerial     // of the state that it has already, or zero
-	Paced     bool           // in a preview: it has waited for its turn
+	Paced     bool           // only 0.3.0 uses it
 	Pollers   []ident.Client `msg:",limit=262144"` // in a yield: as in lease.Successor
 	LeaseCopy uint64         // the same, for its Copy
 }
@@ -91,7 +91,7 @@ type handoffRequest struct {
 type previewReply struct {
 	Manifest   []byte `msg:",limit=16777216"` // one of format 1 has all its levels
 	Large      bool   // the state is worth copying ahead
-	Holders    int    // who will have to follow the shard
+	Holders    int    // only 0.3.0 uses it
 	ManyLeases bool   // they are worth copying ahead
 }
 

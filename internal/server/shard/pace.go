@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 )
@@ -20,15 +18,6 @@ const (
 	// pausesAtOnce is how many shards may be paused on their way to one node. More would only make each pause longer.
 	pausesAtOnce = 3
 	longestTurn  = 50 * time.Millisecond
-
-	// Each holder of a shard that moves is told, and renews at the new owner. A node makes so many follow each second,
-	// for each of its processors. It never waits so long for that as to make the planner give the handoff up.
-	holdersPerCore = 2500
-	holdersBurst   = 8192
-	longestWait    = 20 * time.Second
-
-	// noticePoll is how often a handoff that waits for its turn looks whether a drain has run short of time.
-	noticePoll = 250 * time.Millisecond
 
 	// A pack of leastSlotted or more needs one of the flushSlots, and keeps it for up to longestSlot.
 	leastSlotted = 256 << 10
@@ -41,10 +30,9 @@ const (
 
 // pace keeps the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
 type pace struct {
-	timeLeft  func() (time.Duration, bool) // as journal.Service.TimeLeft
-	pauses    *semaphore.Weighted
-	followers *rate.Limiter
-	flushed   *rate.Limiter // bytes, to empty volumes that are leaving
+	timeLeft func() (time.Duration, bool) // as journal.Service.TimeLeft
+	pauses   *semaphore.Weighted
+	flushed  *rate.Limiter // bytes, to empty volumes that are leaving
 
 	slots flushSlots
 
@@ -61,7 +49,6 @@ func newPace(timeLeft func() (time.Duration, bool)) *pace {
 		slots:     flushSlots{turn: make(chan struct{}, 1)},
 		flushTurn: make(chan struct{}, 1),
 		pauses:    semaphore.NewWeighted(pausesAtOnce),
-		followers: rate.NewLimiter(rate.Limit(holdersPerCore*runtime.GOMAXPROCS(0)), holdersBurst),
 		flushed:   newFlushLimiter(),
 	}
 }
@@ -70,26 +57,6 @@ func newPace(timeLeft func() (time.Duration, bool)) *pace {
 func (p *pace) tooLateFor(work time.Duration) bool {
 	left, limited := p.timeLeft()
 	return limited && left <= work
-}
-
-// holders waits until a shard with so many may move. It leaves a drain as much time for flushing as it takes itself.
-func (p *pace) holders(ctx context.Context, count int) error {
-	if count <= 0 {
-		return nil
-	}
-	turn := p.followers.ReserveN(time.Now(), min(count, holdersBurst))
-	began, wait := time.Now(), min(turn.Delay(), longestWait)
-	for rest := wait; rest > 0; rest = wait - time.Since(began) {
-		if p.tooLateFor(rest + wait) {
-			turn.Cancel()
-			break
-		}
-		if err := clock.Sleep(ctx, min(rest, noticePoll)); err != nil {
-			turn.Cancel()
-			return err
-		}
-	}
-	return nil
 }
 
 // flush waits until a shard with so many dirty bytes may flush. It goes ahead once that is urgent, or once all that waits

@@ -27,22 +27,6 @@ func TestFlushesThatAreGivenUpCostLaterOnesNothing(t *testing.T) {
 	})
 }
 
-func TestHandoffsWaitForTheirHoldersOnlyWhileADrainHasTheTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const told, due = time.Second, 15 * time.Second
-		began := time.Now()
-		p := newPace(func() (time.Duration, bool) { return due - time.Since(began), time.Since(began) >= told })
-		p.followers.SetLimit(holdersBurst) // so each of the handoffs below takes a second
-		var handoffs sync.WaitGroup
-		for range 100 {
-			handoffs.Go(func() { _ = p.holders(t.Context(), holdersBurst) })
-		}
-		if handoffs.Wait(); time.Since(began) > due/2 || time.Since(began) < due/4 {
-			t.Errorf("the handoffs of a drain that was due after %v took %v", due, time.Since(began))
-		}
-	})
-}
-
 // PaceFlushes gives the nodes that start during a test so many bytes a second, and none saved up. The test must not be parallel.
 func PaceFlushes(t *testing.T, bytes rate.Limit) {
 	usual := newFlushLimiter

@@ -93,7 +93,8 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 			return nil, err
 		}
 	}
-	if !o.host.Journal.Congested() { // The copies for the caches would take as much of the link as the PUT.
+	// The copies for the caches would take as much of a link as the PUT.
+	if !o.host.Journal.Congested() && o.tiering.drainWaitsSince.Load() == 0 && !exodus(o).underWay() {
 		o.offerToCache(pack, recipes)
 	}
 	made := make([]*namespace.Recipe, len(recipes))

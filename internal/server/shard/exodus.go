@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
+)
+
+const (
+	// longestFlushAhead is well within the time after which the planner gives a handoff up.
+	longestFlushAhead = 20 * time.Second
+	// noticePoll is how often such a flush looks whether a drain has run short of time.
+	noticePoll = 250 * time.Millisecond
+)
+
+// exodus is a shard's part in a drain of most of the cluster. The few nodes that stay would have to fetch and store all
+// that the others have not flushed, just as they take on all the clients. So each leaver flushes over its own link first.
+type exodus struct{ *owner }
+
+// underWay reports whether this node is departing, and those that are outnumber the rest by more than two to one.
+func (o exodus) underWay() bool {
+	cfg := o.host.config.Load()
+	var departing, staying int
+	for i := range cfg.Nodes {
+		switch n := &cfg.Nodes[i]; {
+		case n.Spot || n.State == config.Down:
+		case n.Departing():
+			departing++
+		case n.Boot == o.host.Self:
+			return false
+		default:
+			staying++
+		}
+	}
+	return departing > 2*staying
+}
+
+// flushAhead flushes the shard while it is still served. It gives up once it has used a third of a drain's notice, since
+// the successor can do what is left, and can have it copied if the bucket is away.
+func (o exodus) flushAhead(ctx context.Context) {
+	o.mu.Lock()
+	dirty := o.commits.Summary().DirtyBytes
+	o.mu.Unlock()
+	if dirty < flushpolicy.WorthPut || !o.underWay() {
+		return
+	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithTimeout(ctx, longestFlushAhead)
+	defer cancel()
+	began, pace := time.Now(), o.host.pace
+	watching.Go(func() {
+		defer cancel()
+		for !pace.tooLateFor(2*time.Since(began)) && clock.Sleep(ctx, noticePoll) == nil {
+			continue
+		}
+	})
+	if pace.flush(ctx, dirty, func() bool { return false }) != nil {
+		return
+	}
+	if err := o.withFlushLock(ctx, flusher.flushAll); ctx.Err() == nil {
+		o.logFailure("flush ahead of its handoff", err)
+	}
+}
