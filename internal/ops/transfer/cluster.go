@@ -182,8 +182,12 @@ func (c *cluster) create(ctx context.Context, at place, op fsop.Create, data []b
 	return &node{parent: at.dir, name: at.name, Inode: fsop.Inode{Attr: attr, Target: op.Target}, stated: true}, err
 }
 
-func (c *cluster) mkdir(ctx context.Context, at place) (*node, error) {
-	return c.create(ctx, at, fsop.Create{Mode: syscall.S_IFDIR | 0o700}, nil)
+func (c *cluster) mkdir(ctx context.Context, at place, near bool) (*node, error) {
+	op := fsop.Create{Mode: syscall.S_IFDIR | 0o700}
+	if near {
+		op.Beside = at.dir.Ino
+	}
+	return c.create(ctx, at, op, nil)
 }
 
 // put takes one change for a new file of up to one piece. Any other is made without a name, which a link then gives it.

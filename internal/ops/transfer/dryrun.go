@@ -35,7 +35,7 @@ func (d dryRun) describe(ctx context.Context, n *node) error {
 	return d.side.describe(ctx, n)
 }
 
-func (dryRun) mkdir(_ context.Context, at place) (*node, error) {
+func (dryRun) mkdir(_ context.Context, at place, _ bool) (*node, error) {
 	return pretended(at, syscall.S_IFDIR), nil
 }
 

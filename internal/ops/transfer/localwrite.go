@@ -22,7 +22,7 @@ const partialPrefix = ".shoal-partial-"
 // zeros is the least that becomes a hole. The cluster knows a hole only at the end of a chunk, and reads any other as zeros.
 var zeros [32 << 10]byte
 
-func (l *local) mkdir(ctx context.Context, at place) (*node, error) {
+func (l *local) mkdir(ctx context.Context, at place, _ bool) (*node, error) {
 	made := &node{parent: at.dir, name: at.name}
 	if err := l.at(made, func(dir int, name string) error { return unix.Mkdirat(dir, name, 0o700) }); err != nil {
 		return nil, err

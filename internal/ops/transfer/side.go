@@ -21,8 +21,8 @@ type side interface {
 	describe(ctx context.Context, n *node) error
 	open(ctx context.Context, file *node) (contents, error)
 
-	// mkdir makes a folder that only the user may enter.
-	mkdir(ctx context.Context, at place) (*node, error)
+	// mkdir makes a folder that only the user may enter. near asks for it to be stored with the one above.
+	mkdir(ctx context.Context, at place, near bool) (*node, error)
 	// put makes anything else. It gets its name only once it is whole and durable. from is nil if there are no bytes.
 	put(ctx context.Context, at place, want *node, from *reader) (*node, error)
 	link(ctx context.Context, at place, file *node) error

@@ -37,6 +37,9 @@ type folder struct {
 	// doubtful is set, before anything in it is copied, if this folder or one above could not be wholly listed.
 	doubtful      bool
 	made, entered bool
+	// clump is the highest folder whose shard the copy was made to share, or nil. clumped weighs those that share this one's.
+	clump   *folder
+	clumped atomic.Int64
 
 	// unfinished counts its own visit, and the entries that are being copied.
 	unfinished        atomic.Int64
@@ -131,13 +134,14 @@ func (j *Job) mayDelete(f *folder) bool {
 func (j *Job) compare(ctx context.Context, f *folder) ([]*entry, error) {
 	mine := f.everyShare || j.isMine(f.from)
 	entries := j.listSource(ctx, f)
+	size := len(entries)
 	if !mine {
 		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.err == nil && (e.from == nil || !e.from.IsDir()) })
 		if len(entries) == 0 {
 			return nil, nil
 		}
 	}
-	if err := j.makeFolder(ctx, f); err != nil {
+	if err := j.makeFolder(ctx, f, size); err != nil {
 		return nil, err
 	}
 	listed := mine && f.only == nil
@@ -236,7 +240,7 @@ func together[T any](items []T, do func(T)) {
 }
 
 // makeFolder makes a folder's copy unless it exists. Anything else under that name gives way.
-func (j *Job) makeFolder(ctx context.Context, f *folder) error {
+func (j *Job) makeFolder(ctx context.Context, f *folder, entries int) error {
 	if f.to != nil && f.to.IsDir() {
 		return nil
 	}
@@ -251,12 +255,25 @@ func (j *Job) makeFolder(ctx context.Context, f *folder) error {
 				return err
 			}
 		}
-		if f.to, err = j.target.mkdir(ctx, e.place()); err == nil {
+		if f.to, err = j.target.mkdir(ctx, e.place(), f.joinClump(entries)); err == nil {
 			f.made = true
 			j.note(Copied, f.from)
 		}
 		return err
 	})
+}
+
+// A folder on another shard than its parent takes a transaction, and its files another pack. So small folders form clumps of up to
+// clumpEntries on one shard. Each weighs at least leastWeight, since an empty one may be busy later.
+const clumpEntries, leastWeight = 512, 16
+
+// joinClump reports whether a new folder is to be on its parent's shard.
+func (f *folder) joinClump(entries int) bool {
+	clump, weight := cmp.Or(f.parent.clump, f.parent), int64(max(entries, leastWeight))
+	if weight <= clumpEntries/4 && clump.clumped.Add(weight) <= clumpEntries {
+		f.clump = clump
+	}
+	return f.clump != nil
 }
 
 // release ends one of the things that hold a folder unfinished. The last of them finishes it.
