@@ -51,7 +51,7 @@ const (
 	// Projects lets a shard count its usage, and inodes be in projects.
 	Projects Gate = "usage and projects"
 
-	// Imports lets clients call the method that makes a whole file in one change.
+	// Imports lets clients call the methods that make a whole file in one change, and that load many files into the caches.
 	Imports Gate = "imports"
 	// Immutable lets an inode have any Fixity.
 	Immutable Gate = "immutable files"

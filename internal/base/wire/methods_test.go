@@ -40,6 +40,7 @@ var trust = []struct{ role, methods, rule string }{
 			"kernel, except that a squashed credential gets nothing that only root or root's group could. " +
 			"So is that an inode whose attributes are fixed lies in an immutable folder, and that no job looks for a tree that is dismantled."},
 	{"Client", "write write-at-end write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
+	{"ReadOnly", "preload", "Nothing. It fills caches, within the budget of prefetches."},
 	{"Client", "put", "As for write. The inode beside which a file is made only picks a shard."},
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
 	{"Client", "check-drafts", "That the sender wrote the files at those positions. If a salvage has lost those, a lie keeps the files from being renamed until they are written."},

@@ -17,8 +17,10 @@ const (
 	// giveWayFor is how long one contended reply counts, and a round is how often the window is judged.
 	giveWayFor  = 2 * time.Second
 	windowRound = 50 * time.Millisecond
-	// leastWindow changes are always allowed in flight, so that a job ends however busy the cluster is.
-	leastWindow = 2
+	// One change is always allowed in flight, so that a job ends however busy the cluster is. A round times at least leastTimed.
+	leastWindow, leastTimed = 1, 8
+	// YieldingWrite is the most to write at a time while the client GivesWay, since others' changes wait for the disk behind it.
+	YieldingWrite = 128 << 10
 	// The time of a change without a queue is measured afresh after so many rounds.
 	roundsPerProbe = 100
 )
@@ -38,10 +40,26 @@ func newBackground() *background {
 const leastBulky = 256 << 10
 
 func (b *background) windowFor(payload []byte) *sendWindow {
-	if len(payload) >= leastBulky {
+	if len(payload) > YieldingWrite/2 {
 		return &b.bulky
 	}
 	return &b.small
+}
+
+func (b *background) noteContended(now clock.Instant) {
+	b.small.noteContended(now)
+	b.bulky.noteContended(now)
+}
+
+// GivesWay reports whether the client is in the Background, and others have lately been making changes.
+func (b Bulk) GivesWay() bool {
+	if b.client.background == nil {
+		return false
+	}
+	w := &b.client.background.bulky
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return b.client.clock.Now() < w.contendedUntil
 }
 
 // windowUnits is shared out among the changes that a window allows.
@@ -98,7 +116,7 @@ func (w *sendWindow) judge(began, now clock.Instant) {
 	if now >= w.contendedUntil || began < w.roundBegan {
 		return
 	}
-	if w.times = append(w.times, now.Sub(began)); now.Sub(w.roundBegan) < windowRound || len(w.times) < 4*leastWindow {
+	if w.times = append(w.times, now.Sub(began)); now.Sub(w.roundBegan) < windowRound || len(w.times) < leastTimed {
 		return
 	}
 	slices.Sort(w.times)

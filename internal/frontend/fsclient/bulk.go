@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -83,6 +84,13 @@ func (b Bulk) Xattrs(ctx context.Context, ino ident.Ino) ([]fsop.Xattr, error) {
 		return nil, err
 	}
 	return reply.Xattrs, nil
+}
+
+// Preload is fsop.Preload for some files of one shard. It passes over a failure, which the reads meet again.
+func (b Bulk) Preload(ctx context.Context, shard ident.Shard, files []ident.Ino) {
+	if level.Imports.Open(b.client.Level()) {
+		_, _ = call(ctx, b.client, fsop.Preload, shard, &fsop.PreloadRequest{Shard: shard, Files: files})
+	}
 }
 
 // Create is Client.Create without its guesses. data is for op.Whole.

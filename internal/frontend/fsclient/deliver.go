@@ -183,7 +183,7 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		c.writeLeases.carried.Store(int64(c.clock.Now()))
 	}
 	if reply.Contended && c.background != nil {
-		c.background.windowFor(payload).noteContended(c.clock.Now())
+		c.background.noteContended(c.clock.Now())
 	}
 	if d.renewal = reply.Renewal; d.renewal != nil {
 		d.granted = c.holder.Accept(ask, d.shard, addr, c.withoutInherited(d.shard, now, d.renewal.Grant))

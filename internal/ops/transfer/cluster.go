@@ -128,6 +128,19 @@ func (c *cluster) describe(ctx context.Context, n *node) error {
 	return err
 }
 
+// expect has the small files fetched pack by pack. Read side by side, each would take a GET of its own.
+func (c *cluster) expect(ctx context.Context, files []*node) {
+	var small []ident.Ino
+	for _, file := range files {
+		if file.hasBytes() && file.Size <= largestExpected && file.Ino.Shard() == file.parent.Ino.Shard() {
+			small = append(small, file.Ino)
+		}
+	}
+	if len(small) > 1 {
+		c.bulk().Preload(ctx, small[0].Shard(), small)
+	}
+}
+
 // clusterFile is the contents of a file in the cluster.
 type clusterFile struct {
 	side  *cluster
@@ -195,7 +208,7 @@ func (c *cluster) put(ctx context.Context, at place, want *node, from *reader) (
 	if at.dir.IsImmutable() { // The owner would say so only after all the bytes had been sent.
 		return nil, errImmutable
 	}
-	if want.Size > fsop.MaxIO {
+	if want.Size > fsop.MaxIO || want.Size > fsclient.YieldingWrite && c.bulk().GivesWay() {
 		return c.putLarge(ctx, at, want, from)
 	}
 	op := fsop.Create{Mode: want.Type() | 0o600, Rdev: want.Rdev, Target: want.Target, Unnamed: at.old != nil, Whole: &fsop.Whole{Attrs: settingAll(want)}}
@@ -232,8 +245,10 @@ func (c *cluster) putLarge(ctx context.Context, at place, want *node, from *read
 	defer file.Close()
 	file.RelyOn(made.Version) // After a salvage, no further change to it succeeds.
 	err = from.each(ctx, func(ctx context.Context, data []byte, offset uint64) error {
-		_, err := file.Write(ctx, c.user, data, offset)
-		return err
+		if from.mayHaveHoles() {
+			data = bytes.TrimRight(data, "\x00")
+		}
+		return c.write(ctx, file, data, offset)
 	})
 	if set := settingAll(want); err == nil {
 		set.Size = &want.Size
@@ -246,6 +261,20 @@ func (c *cluster) putLarge(ctx context.Context, at place, want *node, from *read
 		return made, err
 	}
 	return made, c.link(ctx, at, made)
+}
+
+func (c *cluster) write(ctx context.Context, file *fsclient.File, data []byte, offset uint64) error {
+	most := fsop.MaxIO
+	if c.bulk().GivesWay() {
+		most = fsclient.YieldingWrite
+	}
+	for part := range slices.Chunk(data, most) {
+		if _, err := file.Write(ctx, c.user, part, offset); err != nil {
+			return err
+		}
+		offset += uint64(len(part))
+	}
+	return nil
 }
 
 // settingAll returns the change that gives any inode of the same type a node's attributes.

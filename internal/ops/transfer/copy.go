@@ -16,16 +16,55 @@ const mostTries = 8
 
 var errFolderInTheWay = errors.New("a folder that is not empty is in the place of its copy: only --delete removes that")
 
-// consider starts to copy anything but a folder, unless a glance shows that there is no need.
-func (j *Job) consider(ctx context.Context, e *entry) {
+// consider takes anything but a folder, and reports whether it is for startCopies. A file with several names waits for the others.
+func (j *Job) consider(ctx context.Context, e *entry) (due bool) {
 	e.want = j.wanted(e.from)
 	if !e.folder.everyShare {
 		j.count(ctx, e.from, e.want)
 	}
-	switch {
-	case e.from.Nlink > 1:
+	if e.from.Nlink > 1 {
 		j.addLink(ctx, e)
-	case !e.seemsCopied() || !e.old.hasAttrsOf(e.want) || j.doubts(e):
+		return false
+	}
+	return !e.seemsCopied() || !e.old.hasAttrsOf(e.want) || j.doubts(e)
+}
+
+// Both sides are told of a run of small files ahead of their reads. All runs together must fit in the nodes' caches.
+const runFiles, runBytes, largestExpected = fsop.MaxDirPage, 4 << 20, 128 << 10
+
+// startCopies starts on some entries of a folder, run by run.
+func (j *Job) startCopies(ctx context.Context, f *folder, due []*entry) {
+	for len(due) > 0 && ctx.Err() == nil {
+		count := 0
+		for bytes := uint64(0); count < min(len(due), runFiles) && bytes < runBytes; count++ {
+			bytes += min(due[count].from.Size, largestExpected)
+		}
+		run := due[:count]
+		if due = due[count:]; len(due) == 0 {
+			j.startRun(ctx, run)
+			return
+		}
+		f.unfinished.Add(1)
+		j.descend(f.walk, func() {
+			defer j.release(ctx, f)
+			j.startRun(ctx, run)
+		})
+	}
+}
+
+func (j *Job) startRun(ctx context.Context, run []*entry) {
+	var originals, copies []*node
+	for _, e := range run {
+		if e.seemsCopied() && j.doubts(e) {
+			originals, copies = append(originals, e.from), append(copies, e.old)
+		} else if !e.seemsCopied() && !j.DryRun {
+			originals = append(originals, e.from)
+		}
+	}
+	if j.source.expect(ctx, originals); len(copies) > 0 {
+		j.target.expect(ctx, copies)
+	}
+	for _, e := range run {
 		j.start(ctx, e.folder, func() { j.copy(ctx, e, e.seemsCopied) })
 	}
 }

@@ -216,6 +216,8 @@ func (l *local) readXattrs(n *node, path string, buf []byte) error {
 	return nil
 }
 
+func (*local) expect(context.Context, []*node) {}
+
 // localFile is the contents of a local file.
 type localFile struct {
 	fd   int

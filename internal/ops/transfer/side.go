@@ -19,6 +19,8 @@ type side interface {
 	lookup(ctx context.Context, dir *node, name string) (*node, error)
 	// describe fills in the rest of a node.
 	describe(ctx context.Context, n *node) error
+	// expect says that some files of one folder are about to be read.
+	expect(ctx context.Context, files []*node)
 	open(ctx context.Context, file *node) (contents, error)
 
 	// mkdir makes a folder that only the user may enter. near asks for it to be stored with the one above.

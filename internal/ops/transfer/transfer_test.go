@@ -364,3 +364,42 @@ func TestAFileThatCannotBeFinishedGetsNoName(t *testing.T) {
 		t.Error("no part is seen even without the rule")
 	}
 }
+
+func TestAColdExportFetchesPacksAndNotFiles(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		const files = 300
+		for i := range files {
+			s.write(fmt.Sprintf("pass%d/frame%d", i%3, i), 1000)
+		}
+		s.in(plain)
+		s.must(s.Stop(s.ctx))
+		s.Start(simcluster.AllNodes)
+		s.must(s.AwaitSettled(s.ctx))
+		before := s.Bucket.Stats().Gets
+		s.out(plain)
+		if gets := s.Bucket.Stats().Gets - before; gets == 0 || gets > files/10 {
+			t.Errorf("%d files took %d GETs", files, gets)
+		}
+	})
+}
+
+func TestAnImportGivesWayOnlyWhileOthersWrite(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		took := func(folder string) time.Duration {
+			for i := range 200 {
+				s.write(fmt.Sprint(folder, "/frame", i), 10)
+			}
+			began := time.Now()
+			s.in(plain)
+			return time.Since(began)
+		}
+		for i := range 40 { // That reaches every node.
+			s.must(s.worker.MkdirAll(fmt.Sprint("render", i, "/frames"), 0o755))
+		}
+		beside := took("beside")
+		time.Sleep(5 * time.Second)
+		if alone := took("alone"); beside < 3*alone {
+			t.Errorf("by the simulated clock it took %v beside a writer, and %v alone", beside, alone)
+		}
+	})
+}

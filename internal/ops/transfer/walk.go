@@ -64,7 +64,7 @@ func (j *Job) walk(ctx context.Context, top *folder) {
 	top.walk.Wait()
 }
 
-// descend runs a task for a subfolder. It never waits for a turn, so the walk goes deep before it goes wide.
+// descend runs a task for a subfolder, or for a part of a folder. It never waits for a turn, so the walk goes deep before it goes wide.
 func (j *Job) descend(tasks *sync.WaitGroup, task func()) {
 	if !j.folders.TryAcquire(1) {
 		task()
@@ -95,6 +95,7 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 		j.fail(ctx, f.from, err)
 		return
 	}
+	var due []*entry
 	var below []*folder
 	for _, e := range entries {
 		switch {
@@ -109,13 +110,16 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 				j.start(ctx, f, func() { j.delete(ctx, f, e.old) })
 			}
 		case !e.from.IsDir():
-			j.consider(ctx, e)
+			if j.consider(ctx, e) {
+				due = append(due, e)
+			}
 		case e.from.isSameFolder(j.tops.to):
 			j.fail(ctx, e.from, errInsideItself)
 		default:
 			below = append(below, &folder{parent: f, from: e.from, to: e.old, only: f.only[e.name], walk: f.walk, everyShare: f.everyShare, doubtful: f.doubtful})
 		}
 	}
+	j.startCopies(ctx, f, due)
 	for _, sub := range below {
 		f.unfinished.Add(1)
 		j.descend(f.walk, func() { j.visit(ctx, sub) })

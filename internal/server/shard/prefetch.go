@@ -78,6 +78,7 @@ func lapsed(until *clock.Instant, now clock.Instant) bool {
 
 func (h *Host) servePrefetches() {
 	handle(h, prefetchMethod, func(r *prefetchRequest) ident.Shard { return r.Shard }, (*owner).prefetch)
+	handle(h, fsop.Preload, func(r *fsop.PreloadRequest) ident.Shard { return r.Shard }, preload)
 	handle(h, coldReadMethod, func(r *coldRead) ident.Shard { return r.Folder.Shard() }, (*owner).noteColdRead)
 }
 
