@@ -37,8 +37,6 @@ func newBackground() *background {
 	return b
 }
 
-const leastBulky = 256 << 10
-
 func (b *background) windowFor(payload []byte) *sendWindow {
 	if len(payload) > YieldingWrite/2 {
 		return &b.bulky

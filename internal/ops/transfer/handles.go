@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"container/list"
+	"errors"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -25,10 +26,19 @@ type handle struct {
 	idle      *list.Element
 }
 
-// in calls use with a descriptor of a folder.
+// uninterrupted repeats calls that a signal has cut short, as the runtime's own do on FUSE and SMB.
+func uninterrupted(calls func() error) error {
+	for {
+		if err := calls(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+// in calls use with a descriptor of a folder, and again if it is interrupted.
 func (h *handles) in(dir *node, use func(fd int) error) error {
 	if dir.parent == nil {
-		return use(h.top)
+		return uninterrupted(func() error { return use(h.top) })
 	}
 	held := h.take(dir, -1)
 	if held == nil {
@@ -44,13 +54,13 @@ func (h *handles) in(dir *node, use func(fd int) error) error {
 		}
 	}
 	defer h.release(dir, held)
-	return use(held.fd)
+	return uninterrupted(func() error { return use(held.fd) })
 }
 
 // at calls use with the descriptor and the name by which a node is reached.
 func (h *handles) at(n *node, use func(dir int, name string) error) error {
 	if n.parent == nil {
-		return use(h.top, ".")
+		return h.in(n, func(dir int) error { return use(dir, ".") })
 	}
 	return h.in(n.parent, func(dir int) error { return use(dir, n.name) })
 }

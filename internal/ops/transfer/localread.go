@@ -61,6 +61,9 @@ func (l *local) openToRead(n *node, flags int) (fd int, err error) {
 		if fd, err = unix.Openat(dir, name, flags|unix.O_NOATIME, 0); errors.Is(err, syscall.EPERM) {
 			fd, err = unix.Openat(dir, name, flags, 0)
 		}
+		if errors.Is(err, syscall.EWOULDBLOCK) { // It is no pipe then, but a file that Samba or NFS has leased to a client.
+			fd, err = unix.Openat(dir, name, flags&^unix.O_NONBLOCK, 0)
+		}
 		return err
 	})
 	return fd, err
@@ -74,14 +77,16 @@ func (l *local) list(ctx context.Context, dir *node) (nodes []*node, _ error) {
 	}
 	defer unix.Close(fd)
 	var self unix.Stat_t
-	if err := unix.Fstat(fd, &self); err != nil {
+	if err := uninterrupted(func() error { return unix.Fstat(fd, &self) }); err != nil {
 		return nil, err
 	}
 	buf := buffers.Get().(*[fsop.MaxIO]byte)
 	defer buffers.Put(buf)
 	for ctx.Err() == nil {
 		size, err := unix.Getdents(fd, buf[:])
-		if size == 0 || err != nil {
+		if errors.Is(err, syscall.EINTR) {
+			continue
+		} else if size == 0 || err != nil {
 			return nodes, err
 		}
 		var layout unix.Dirent
@@ -247,14 +252,20 @@ func (f localFile) seek(_ context.Context, offset uint64, hole bool) (uint64, er
 	if hole {
 		whence = unix.SEEK_HOLE
 	}
-	found, err := unix.Seek(f.fd, int64(offset), whence)
+	var found int64
+	err := uninterrupted(func() (err error) {
+		found, err = unix.Seek(f.fd, int64(offset), whence)
+		return err
+	})
 	return uint64(found), err
 }
 
 func (f localFile) read(_ context.Context, buf []byte, offset uint64) error {
 	for len(buf) > 0 {
 		n, err := unix.Pread(f.fd, buf, int64(offset))
-		if err != nil {
+		if errors.Is(err, syscall.EINTR) {
+			continue
+		} else if err != nil {
 			return err
 		} else if n == 0 {
 			return errChanged
@@ -266,7 +277,7 @@ func (f localFile) read(_ context.Context, buf []byte, offset uint64) error {
 
 func (f localFile) check(context.Context) error {
 	var now node
-	err := now.stat(f.fd, "")
+	err := uninterrupted(func() error { return now.stat(f.fd, "") })
 	if err == nil && (now.id() != f.file.id() || now.Ctime != f.file.Ctime || !now.looksLike(f.file)) {
 		return errChanged
 	}

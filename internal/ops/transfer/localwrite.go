@@ -34,6 +34,7 @@ func (l *local) mkdir(ctx context.Context, at place, _ bool) (*node, error) {
 func (l *local) publish(at place, build func(dir int, partial *node) error) (*node, error) {
 	made := &node{parent: at.dir, name: partialPrefix + rand.Text()}
 	return made, l.at(made, func(dir int, partial string) error {
+		made.name = partial
 		err := build(dir, made)
 		if err == nil {
 			err = unix.Renameat(dir, partial, dir, at.name)
