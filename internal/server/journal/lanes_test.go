@@ -87,6 +87,7 @@ func TestOnlySmallSegmentsAreCopiedToAFullVolume(t *testing.T) {
 		closed := func(shard ident.Shard, size int) config.SegmentID {
 			l := w.finish(w.beginTakeover(shard, replicas[0], replicas))
 			w.check(l.Wait(w.within(time.Second), l.Append(nil, payload[:size])))
+			time.Sleep(time.Second) // While the third replica lacks the record, a takeover may move it to the new segment.
 			w.report(w.finish(w.beginTakeover(shard, replicas[1], replicas)))
 			return l.id
 		}
