@@ -16,10 +16,20 @@ Checksums cover the inode's number. The plan had cache nodes verify a cloned pie
 A clone of a live tree could have taken a snapshot first. That would let any artist pause every shard, and would fail while any node is down. So it goes file by file.
 A file that is dirty again after its flush, such as a running job's log, is kept still by [a private mark](bugs/O90-a-clone-of-a-busy-file-mixes-versions.md) on its shard alone.
 
-## Jobs run in the command
+## Jobs run on the target's shard
 
-The plan listed jobs in the configuration, and had a node run each. We did not build that. A node would need a client inside it, and each job would cost epochs.
-The command sends the same changes, and waits out failovers as any client does. What is lost is that a job stops when its command is killed. A repeat finds the private name and clears it.
+| Option | Verdict |
+| --- | --- |
+| Run the walk in the command | It was built first, and is still in 70628ef8. A closed laptop left half a shot under a hidden name, and each file cost a message over the artist's link. |
+| List jobs in the configuration, as the plan had it | It was not built. Any artist could spend epochs, and `rm` would not work while the bucket is down. |
+| Let each shard take its own folders apart from a queue, as an adoption tags them | It was not built. It would scale best, but permissions, hard links and the end of the job would each need a protocol. |
+| A row on the shard of the target's folder, whose owner runs the same walk | It was chosen. Handoffs and takeovers carry the job, and the log fences a deposed runner. |
+
+A deposed runner can still make changes, since it is an ordinary client. So each run builds under a name of its own, and the one rename that others see is logged first. That rename names its inode, or a runner that woke from a pause could remove a new tree at the old path.
+
+The runner has the node's credential. Each change names its principal for the audit log, and the walk checks each inode against a vendor's project.
+
+The first draft used a client with leases. Its node's death would then also have been a worker's, and shards keep removed files for a silent worker for a day. The runner now reads without leases, and does not poll.
 
 `shoal rm` walks the tree twice. If it renamed first and then met a folder that it may not empty, the rest of the shot would be left under a hidden name.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
@@ -24,10 +26,12 @@ func cloneCommand() *cobra.Command {
 		Long: `Copy a file or a tree without copying its bytes.
 
 The clone is what "cp -a" would make, with your permissions, and appears at NEW_PATH all at once. A later change to either
-side does not show in the other. Both paths start at the file system's root. PATH may begin with /.snapshots/NAME, which
-brings back what has been deleted, and is also the way to clone a busy tree as it was at one instant.
+side does not show in the other. Both paths start at the file system's root, or are whole paths inside a mount.
+PATH may begin with /.snapshots/NAME, which brings back what has been deleted, and is also the way
+to clone a busy tree as it was at one instant.
 
-The command waits out failovers. If it is interrupted, run it again.`,
+The cluster does the work, and goes on through failovers, and if this command is killed. A repeat then waits for it.
+Ctrl-C calls the clone off.`,
 		Example: `  shoal clone /shows/reef/sh010 /shows/reef/sh010-alt --addr store1:7460 --credential /etc/shoal/client.pem
   shoal clone /.snapshots/monday/shows/reef/sh020 /shows/reef/sh020 --dir /tmp/demo`,
 		Args: takes("PATH NEW_PATH"),
@@ -42,10 +46,12 @@ func rmCommand() *cobra.Command {
 		Short: "Remove a tree, much faster than through a mount",
 		Long: `Remove a tree, much faster than through a mount. It may be immutable.
 
-PATH starts at the file system's root. Unless you may remove all of it, nothing is removed. The tree leaves its place all at
+PATH starts at the file system's root, or is a whole path inside a mount.
+Unless you may remove all of it, nothing is removed. The tree leaves its place all at
 once, and is then taken apart under a hidden name beside it. Snapshots keep what they have of it.
 
-The command waits out failovers. If it is interrupted, run it again.`,
+The cluster does the work, and goes on through failovers, and if this command is killed. A repeat then waits for it.
+Ctrl-C calls the removal off, unless the tree has left its place already.`,
 		Example: "  shoal rm /shows/reef/sh010-alt --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args:    takes("PATH"),
 	}, "Removed", func(ctx context.Context, job *trees.Job, paths []string) error { return job.Remove(ctx, paths[0]) })
@@ -75,6 +81,9 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 			}
 			defer client.Close()
 			job = trees.NewJob(client, user)
+			if err := leaveMounts(ctx, job, credential, paths); err != nil {
+				return err
+			}
 			showing, stop := context.WithCancel(ctx)
 			defer stop()
 			go func() {
@@ -82,13 +91,10 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 					show(describeJob(job))
 				}
 			}()
-			if err = run(ctx, job, paths); err != nil && ctx.Err() != nil {
-				return fmt.Errorf("%w: repeat the command to finish it", context.Cause(ctx))
-			}
-			return err
+			return run(ctx, job, paths)
 		})
 		if errors.Is(err, syscall.ENOENT) {
-			return fmt.Errorf("%w: give a path from the file system's root", err)
+			return fmt.Errorf("%w: give a path from the file system's root, or one inside a mount that has the same credential", err)
 		} else if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s files and folders.\n", did, humanize.Comma(job.Done.Load()))
 		}
@@ -104,6 +110,24 @@ func describeJob(job *trees.Job) string {
 		done += " of " + humanize.Comma(total)
 	}
 	return done + " files and folders are done"
+}
+
+// leaveMounts turns each whole path inside a mount that has the same credential into one from the root. A path stays as it is if
+// the tree has a folder like the mount point, so that it never means two things.
+func leaveMounts(ctx context.Context, job *trees.Job, credential *creds.Credential, paths []string) error {
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.Type))
+	for i, given := range paths {
+		for _, m := range mounts {
+			inside, is := strings.CutPrefix(given, m.Mountpoint+"/")
+			if !is || !mount.IsServed(m.Mountpoint, credential) {
+				continue
+			}
+			if _, _, err := job.Find(ctx, m.Mountpoint); errors.Is(err, syscall.ENOENT) {
+				paths[i] = m.Root + "/" + inside
+			}
+		}
+	}
+	return err
 }
 
 // checkFromRoot refuses a relative path that means one thing in the working directory, and another from the root.

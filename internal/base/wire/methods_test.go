@@ -42,6 +42,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"Client", "write write-at-end write-back", "As for change. The bytes must match their checksum, and a write-back needs the sender's own open lease."},
 	{"ReadOnly", "preload", "Nothing. It fills caches, within the budget of prefetches."},
 	{"Client", "put", "As for write. The inode beside which a file is made only picks a shard."},
+	{"Client", "tree-job", "The user, as for change, and that it could reach the folders. Whoever knows a job's random number may call it off."},
 	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
 	{"Client", "check-drafts", "That the sender wrote the files at those positions. If a salvage has lost those, a lie keeps the files from being renamed until they are written."},
 	{"ReadOnly", "store-immutable", "Nothing. The owner flushes only for an immutable inode that the bucket lacks."},

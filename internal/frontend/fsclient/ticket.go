@@ -164,6 +164,7 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 		return fsop.Result{}, err
 	}
 	if change.Background = c.background != nil; change.Background {
+		change.For, _ = ctx.Value(principalKey{}).(*fsop.Principal)
 		c.Slow(ctx, change.User.UID, len(payload))
 		leave, err := c.background.windowFor(payload).enter(ctx, c.clock)
 		if err != nil {

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -20,7 +19,7 @@ import (
 // cloning is the state of one Clone.
 type cloning struct {
 	*Job
-	source   fsclient.Tree
+	source   fsclient.Bulk
 	snapshot ident.Epoch // It is that of the source, or zero.
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
@@ -31,49 +30,12 @@ type firstLink struct {
 	ino  ident.Ino
 }
 
-// Clone copies a file or a tree as `cp -a` would, but shares the files' bytes. The source may be in a snapshot. If it is
-// live, each file is as it was at one moment, though not all at the same.
-func (j *Job) Clone(ctx context.Context, from, to string) error {
-	if err := level.Snapshots.Check(j.client.Level()); err != nil {
-		return err
-	}
-	c := &cloning{Job: j, source: j.client}
-	source, err := c.findSource(ctx, from)
-	if err != nil {
-		return err
-	}
-	target, err := j.findTarget(ctx, to)
-	if err != nil {
-		return err
-	}
-	j.tidy(ctx, target)
-	private := privateBeside(target)
-	if err = c.copy(ctx, source, target.dir.Ino, private.Name); err == nil {
-		publish := fsop.Rename{Dir: target.dir.Ino, Name: private.Name, NewDir: target.dir.Ino, NewName: target.Name, NoReplace: true}
-		if err = target.fail("make", j.client.Rename(ctx, j.user, publish)); errors.Is(err, syscall.ENOENT) {
-			return fmt.Errorf("another command for %q has taken this one's place", target.path)
-		}
-	}
-	if err != nil {
-		j.tidy(ctx, target)
-	}
-	return err
-}
-
-// tidy removes what it can of the leftovers for a target. Those of another user may have to stay.
-func (j *Job) tidy(ctx context.Context, target place) {
-	left, _ := j.leftovers(ctx, target)
-	for _, at := range left {
-		_ = NewJob(j.client, j.user).discard(ctx, at, target)
-	}
-}
-
 // namesSnapshots reports whether a path leads into the folder of snapshots. As in a mount, a real entry hides that.
 func (j *Job) namesSnapshots(ctx context.Context, names []string) (bool, error) {
 	if len(names) == 0 || names[0] != fsop.SnapshotsDir {
 		return false, nil
 	}
-	at, err := j.find(ctx, j.client, "", names[:1])
+	at, err := j.find(ctx, j.live, "", names[:1])
 	return at.Ino == 0, err
 }
 
@@ -94,7 +56,7 @@ func (c *cloning) findSource(ctx context.Context, path string) (at place, _ erro
 		} else if err != nil {
 			return at, err
 		}
-		c.source, root, names = c.client.Snapshot(c.snapshot), "/"+names[0]+"/"+names[1], names[2:]
+		c.source, root, names = c.client.Bulk(c.snapshot), "/"+names[0]+"/"+names[1], names[2:]
 	}
 	if at, err = c.find(ctx, c.source, root, names); err == nil && at.Ino == 0 {
 		err = at.fail("find", syscall.ENOENT)
@@ -110,7 +72,7 @@ func (j *Job) findTarget(ctx context.Context, path string) (at place, _ error) {
 	if past, err := j.namesSnapshots(ctx, names); past || err != nil {
 		return at, cmp.Or(err, errors.New("a snapshot cannot be changed: clone to a path in the live tree"))
 	}
-	if at, err = j.find(ctx, j.client, "", names); err == nil && at.Ino != 0 {
+	if at, err = j.find(ctx, j.live, "", names); err == nil && at.Ino != 0 {
 		err = fmt.Errorf("%w: give the clone a name that is free", at.fail("make", syscall.EEXIST))
 	} else if err == nil && !j.user.May(at.dir, unix.W_OK) {
 		err = at.fail("make", syscall.EACCES)
@@ -133,7 +95,7 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 		_, err = c.copyFile(ctx, inode, dir, name)
 	}
 	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
-		if _, _, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) {
+		if _, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) {
 			return nil // It has been removed meanwhile.
 		}
 	}
@@ -161,7 +123,7 @@ func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode,
 	if err != nil {
 		return err
 	}
-	err = c.each(ctx, withInodes{c.source}, path, &from.Attr, func(ctx context.Context, at place) error {
+	err = c.each(ctx, c.source, path, &from.Attr, func(ctx context.Context, at place) error {
 		if strings.HasPrefix(at.Name, fsop.PrivatePrefix) { // That may be this job's own work.
 			return nil
 		}
@@ -171,13 +133,6 @@ func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode,
 		return err
 	}
 	return c.copyAttrs(ctx, &from.Attr, made)
-}
-
-// withInodes lists a folder together with the inodes in it, which saves asking for each.
-type withInodes struct{ fsclient.Tree }
-
-func (t withInodes) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, _ bool) (fsclient.Page, error) {
-	return t.Tree.List(ctx, dir, after, true)
 }
 
 func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (err error) {

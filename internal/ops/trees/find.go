@@ -9,7 +9,7 @@ import (
 
 // Find returns what is at a path, and the snapshot that the path leads into, or zero.
 func (j *Job) Find(ctx context.Context, path string) (fsop.DirEntry, ident.Epoch, error) {
-	c := &cloning{Job: j, source: j.client}
+	c := &cloning{Job: j, source: j.live}
 	at, err := c.findSource(ctx, path)
 	return at.DirEntry, c.snapshot, err
 }

@@ -1,7 +1,7 @@
-// Package trees clones and removes whole trees, as an ordinary client with its caller's rights.
+// Package trees clones and removes whole trees. A command orders such a job and follows it (order.go). A node runs it, as an
+// ordinary client with the caller's rights (runner.go).
 //
-// Both jobs work under a private name beside their target, so that others see one rename. Their calls wait out failovers as
-// any client's do. A job that is ended leaves only that name behind, and the next job for the same target removes it.
+// Both jobs work under a private name beside their target, so that others see one rename.
 package trees
 
 import (
@@ -11,11 +11,9 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -28,6 +26,8 @@ import (
 const (
 	filesAtOnce   = fsop.MaxSlots
 	foldersAtOnce = 256
+	// longestPath bounds a node's memory for one chain of folders.
+	longestPath = 16 << 10
 )
 
 // Job is one clone or one removal.
@@ -36,7 +36,9 @@ type Job struct {
 	Done, Total atomic.Int64
 
 	client         *fsclient.Client
+	live           fsclient.Bulk
 	user           fsop.User
+	project        ident.Project // Unless it is zero, a runner must keep to it, since its own credential reaches everything.
 	files, folders *semaphore.Weighted
 }
 
@@ -45,7 +47,7 @@ func NewJob(client *fsclient.Client, user fsop.User) *Job {
 	if client.Facts().SquashRoot {
 		user = user.Squashed()
 	}
-	return &Job{client: client, user: user, files: semaphore.NewWeighted(filesAtOnce), folders: semaphore.NewWeighted(foldersAtOnce)}
+	return &Job{client: client, live: client.Bulk(0), user: user, files: semaphore.NewWeighted(filesAtOnce), folders: semaphore.NewWeighted(foldersAtOnce)}
 }
 
 // place is a name in a folder. Its Entry is zero if the name is free.
@@ -72,7 +74,7 @@ func splitPath(path string) ([]string, error) {
 }
 
 // find follows names from the root of a tree, which is at a path. Only the last may be absent, or a symbolic link.
-func (j *Job) find(ctx context.Context, tree fsclient.Tree, root string, names []string) (place, error) {
+func (j *Job) find(ctx context.Context, tree fsclient.Bulk, root string, names []string) (place, error) {
 	at := place{path: root, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: j.client.Facts().Root, Type: syscall.S_IFDIR}}}
 	for _, name := range names {
 		switch {
@@ -96,31 +98,33 @@ func (j *Job) find(ctx context.Context, tree fsclient.Tree, root string, names [
 }
 
 // open returns the inode at a place, if the user has some permissions on it.
-func (j *Job) open(ctx context.Context, tree fsclient.Tree, at place, want uint32) (*fsop.Inode, error) {
-	var inode fsop.Inode
+func (j *Job) open(ctx context.Context, tree fsclient.Bulk, at place, want uint32) (*fsop.Inode, error) {
+	inode := at.Inode
 	var err error
-	if at.Inode != nil {
-		inode = *at.Inode
-	} else {
-		inode, _, err = tree.Stat(ctx, at.Ino)
+	if inode == nil {
+		inode, err = tree.Stat(ctx, at.Ino)
 	}
-	if err == nil && !j.user.May(&inode.Attr, want) {
+	if err == nil && j.project != 0 && inode.Project != j.project {
+		err = syscall.ESTALE
+	} else if err == nil && !j.user.May(&inode.Attr, want) {
 		err = syscall.EACCES
 	}
-	return &inode, err
+	return inode, err
 }
 
 // each visits the entries of a folder, many at once, and returns when all have been visited or one has failed.
-func (j *Job) each(ctx context.Context, tree fsclient.Tree, path string, dir *fsop.Attr, visit func(context.Context, place) error) error {
+func (j *Job) each(ctx context.Context, tree fsclient.Bulk, path string, dir *fsop.Attr, visit func(context.Context, place) error) error {
+	if len(path) > longestPath {
+		return fmt.Errorf("%.100q... has a path of over %d bytes: move its deeper part up first", path, longestPath)
+	}
 	visits, ctx := errgroup.WithContext(ctx)
 	visits.Go(func() error {
 		for after, more := fsop.Cookie(0), true; more; {
-			page, err := tree.List(ctx, dir.Ino, after, false)
-			for i := 0; err == nil && i < len(page.Entries); i++ {
-				at := place{path + "/" + page.Entries[i].Name, dir, page.Entries[i]}
-				after, err = fsop.CookieOf(at.Name), j.start(ctx, visits, at, visit)
+			entries, next, err := tree.Page(ctx, dir.Ino, after)
+			for i := 0; err == nil && i < len(entries); i++ {
+				err = j.start(ctx, visits, place{path + "/" + entries[i].Name, dir, entries[i]}, visit)
 			}
-			if more = page.More; err != nil {
+			if after, more = next, next != 0; err != nil {
 				return err
 			}
 		}
@@ -144,33 +148,4 @@ func (j *Job) start(ctx context.Context, visits *errgroup.Group, at place, visit
 		return visit(ctx, at)
 	})
 	return nil
-}
-
-// privatePrefix begins the names under which jobs work for a target.
-func privatePrefix(target place) string {
-	return fmt.Sprintf("%s%016x-", fsop.PrivatePrefix, xxh3.HashString(target.Name))
-}
-
-// privateBeside returns a free place for a job.
-func privateBeside(target place) place {
-	name := fmt.Sprintf("%s%016x", privatePrefix(target), ident.NewRandom().Uint64())
-	return place{strings.TrimSuffix(target.path, target.Name) + name, target.dir, fsop.DirEntry{Name: name}}
-}
-
-// leftovers returns what earlier jobs for a target have left.
-func (j *Job) leftovers(ctx context.Context, target place) (left []place, _ error) {
-	if !j.user.May(target.dir, unix.R_OK) {
-		return nil, nil
-	}
-	var mu sync.Mutex
-	prefix := privatePrefix(target)
-	err := j.each(ctx, j.client, strings.TrimSuffix(target.path, "/"+target.Name), target.dir, func(_ context.Context, at place) error {
-		if strings.HasPrefix(at.Name, prefix) {
-			mu.Lock()
-			defer mu.Unlock()
-			left = append(left, at)
-		}
-		return nil
-	})
-	return left, err
 }

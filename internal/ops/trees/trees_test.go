@@ -254,31 +254,6 @@ func TestJobsObeyPermissionsAndChangeNothingIfRefused(t *testing.T) {
 	})
 }
 
-func TestARepeatFinishesAnInterruptedJob(t *testing.T) {
-	withShot(t, func(s studio) {
-		want := s.describe("shot")
-		for _, run := range []func(context.Context, *trees.Job) error{
-			func(ctx context.Context, job *trees.Job) error { return job.Clone(ctx, "/shot", "/branch") },
-			func(ctx context.Context, job *trees.Job) error { return job.Remove(ctx, "/shot") },
-		} {
-			job := s.job(root)
-			brief, interrupt := context.WithCancel(s.ctx)
-			go func() {
-				for job.Done.Load() == 0 {
-					time.Sleep(100 * time.Microsecond)
-				}
-				interrupt()
-			}()
-			if run(brief, job) == nil {
-				s.Fatal("the job was not interrupted")
-			}
-			s.must(run(s.ctx, s.job(root)))
-		}
-		s.wantTree("branch", want)
-		s.wantRoot("[d branch/]")
-	})
-}
-
 func TestTheGoClientReadsASnapshot(t *testing.T) {
 	withShot(t, func(s studio) {
 		s.must(s.Admin().CreateSnapshot(s.ctx, "monday", nil), s.job(root).Remove(s.ctx, "/shot"))

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/event"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Ticket Change Result Create Link Remove Rename FileVersion SetAttr Write Allocate SetXattr Lock SetLock Fix
 //msgp:vartuple TestLockRequest TestLockReply OwnLocksReply WatchLocksRequest CloseCheck LingeringRead
 //msgp:vartuple Whole XattrSet
-//msgp:vartuple Clone
+//msgp:vartuple Principal Clone
 //msgp:limit arrays:65536
 
 // KeepRepliesFor is the least time for which a shard keeps a reply, by any clock.
@@ -71,6 +72,14 @@ type Change struct {
 
 	// Background says that no program waits for the change, so its client gives way to others.
 	Background bool
+	// For is set by a node that makes the change for a client's job. From any other sender it is ignored.
+	For *Principal
+}
+
+// Principal is a client, and the project of its credential or zero.
+type Principal struct {
+	Actor   event.Actor
+	Project ident.Project
 }
 
 // Result is the reply to a Change.
@@ -174,6 +183,8 @@ type Rename struct {
 	// Wrote has the client's last change to the bytes of each file that it thinks may move. If one of those is to get a
 	// name, and a salvage has left it short of that version, the change fails with EIO.
 	Wrote FileVersions `confine:"own"`
+	// Only is as in Remove. It needs level.Snapshots.
+	Only ident.Ino `confine:"own"`
 }
 
 // FileVersion is a file as it was at one DataVersion.

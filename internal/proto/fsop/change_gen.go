@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -245,6 +245,22 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Background)
+	if z.For == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.For.Actor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "For", "Actor")
+			return
+		}
+		o, err = z.For.Project.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "For", "Project")
+			return
+		}
+	}
 	return
 }
 
@@ -584,6 +600,51 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.For = nil
+		} else {
+			if z.For == nil {
+				z.For = new(Principal)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "For")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.For.Actor.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "For", "Actor")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.For.Project.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "For", "Project")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -665,6 +726,11 @@ func (z *Change) Msgsize() (s int) {
 		s += z.Clone.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.For == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.For.Actor.Msgsize() + z.For.Project.Msgsize()
+	}
 	return
 }
 
@@ -1779,6 +1845,67 @@ func (z *OwnLocksReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Principal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Actor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Actor")
+		return
+	}
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Principal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Actor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Actor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Principal) Msgsize() (s int) {
+	s = 1 + z.Actor.Msgsize() + z.Project.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Remove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1869,8 +1996,8 @@ func (z *Remove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rename) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -1904,6 +2031,11 @@ func (z *Rename) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Wrote", za0001, "Version")
 			return
 		}
+	}
+	o, err = z.Only.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Only")
+		return
 	}
 	return
 }
@@ -2024,6 +2156,14 @@ func (z *Rename) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Only.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2042,6 +2182,7 @@ func (z *Rename) Msgsize() (s int) {
 	for za0001 := range z.Wrote {
 		s += 1 + z.Wrote[za0001].Ino.Msgsize() + z.Wrote[za0001].Version.Msgsize()
 	}
+	s += z.Only.Msgsize()
 	return
 }
 

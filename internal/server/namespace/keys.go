@@ -33,6 +33,7 @@ const (
 	classBank        = 'b' // project → bank; project, shard → allowance
 	classTagging     = 'j' // folder, project → marker. The queue of adoption
 	classClaim       = 'A' // project, inode, another project → marker
+	classJob         = 'J' // id → treejob.Job
 	classMark        = 'm' // number → Mark
 	classPast        = 'v' // a row's key, position → the value that the record there replaced
 	classChange      = 'y' // position, a row's key → marker. The index of the past rows

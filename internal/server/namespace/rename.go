@@ -38,6 +38,8 @@ func (p *planner) rename(r *fsop.Rename) (*Plan, error) {
 func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 	replaces := to.entry.Ino != 0
 	switch {
+	case r.Only != 0 && r.Only != from.entry.Ino:
+		return nil, syscall.ESTALE
 	case r.NoReplace && replaces:
 		return nil, syscall.EEXIST
 	case r.Replaces != 0 && r.Replaces != to.entry.Ino:

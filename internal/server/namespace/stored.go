@@ -266,4 +266,6 @@ type Summary struct {
 	PrivateMarks int64
 	// Claims counts those of projects on the files of others.
 	Claims int64
+	// Jobs counts the clones and removals that are running, or have lately ended.
+	Jobs int64
 }

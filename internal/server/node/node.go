@@ -26,6 +26,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/auditlog"
 	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/journal"
@@ -86,6 +87,8 @@ type Options struct {
 	Listening func(addr string)
 	// Fenced, if set, is called when Start begins to wait for an operator to undo a stop or a drain.
 	Fenced func()
+	// NewJobRunner is trees.NewRunner, which needs a client and so cannot be imported here. It is given the node's address.
+	NewJobRunner func(o Options, addr string) treejob.Runner
 	// Observe, if set, is as in wire.ServerOptions.
 	Observe func(method string) wire.Observer
 	// Turnstile is the same. It needs a real network.
@@ -347,11 +350,15 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	})
 	n.onClose(p.cache.Close)
 	p.life = watermark.NewLifeRecorder(o.Bucket)
+	var runJob treejob.Runner
+	if o.NewJobRunner != nil {
+		runJob = o.NewJobRunner(o, n.addr)
+	}
 	p.host = shard.NewHost(shard.Options{
 		Self: boot, Journal: p.journal, Grantor: p.grantor, Tier: p.tier, Cache: p.cache, Router: p.router,
 		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes,
 		Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
-		RecordLife: p.life.Record,
+		RecordLife: p.life.Record, RunJob: runJob,
 		ReadConfig: func(ctx context.Context) (*config.Config, error) {
 			stored, err := config.NewStore(o.Bucket, o.Random).Load(ctx)
 			return stored.Config, err

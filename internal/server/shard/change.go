@@ -58,7 +58,9 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 	o.countOp()
 	h.folders.noteChange(c)
 	if h.config.Load().Policy.Audit && namespace.IsAudited(c) {
-		req.By = new(event.ActorOf(wire.PeerOf(ctx)))
+		if req.By = new(event.ActorOf(wire.PeerOf(ctx))); req.For != nil {
+			req.By = &req.For.Actor
+		}
 	}
 	o.change(ctx, req, payload, reply)
 }
@@ -85,6 +87,11 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 	}
 	if req.Confined = from.Project; from.SquashRoot {
 		req.User = req.User.Squashed()
+	}
+	if from.Role != creds.Node {
+		req.For = nil
+	} else if req.For != nil {
+		req.Confined = req.For.Project
 	}
 	return nil
 }

@@ -59,6 +59,7 @@ func (o *owner) expiryLoop() {
 		o.liveness.forget(now)
 		accountant{o}.resumeWork()
 		snapshotter{o}.dropMarksIfDue()
+		foreman{o}.resumeJobs()
 		if now.Sub(purged) >= purgeEvery {
 			purged = now
 			if o.liveness.untold = o.untold(); o.commits.Summary().Orphans > 0 {

@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
@@ -54,6 +55,8 @@ type Options struct {
 	OverlayBytes, PackBytes int64
 	// RecordLife is watermark.LifeRecorder.Record.
 	RecordLife func(context.Context, *config.Config) error
+	// RunJob runs clones and removals. Without it they wait for another owner.
+	RunJob treejob.Runner
 	// ReadConfig reads the configuration from the bucket.
 	ReadConfig func(context.Context) (*config.Config, error)
 }

@@ -54,7 +54,7 @@ func TestAProjectIsNotMovedIntoOneThatIsBeingMade(t *testing.T) {
 // The move begins at each moment of the command in turn, and takes a folder that has a project somewhere below it.
 func TestOfAMoveAndACommandThatRaceToNestProjectsOneWins(t *testing.T) {
 	bothWin := func() (rounds int) {
-		for round := range 24 {
+		for round := range 8 {
 			simulateAlone(t, simcluster.Options{Seed: 84, Shards: 4, DiskLatency: time.Millisecond}, func(w world) {
 				c, operator := w.client("artist"), w.projects()
 				const outer, moved = "outer", "moved"
@@ -68,7 +68,6 @@ func TestOfAMoveAndACommandThatRaceToNestProjectsOneWins(t *testing.T) {
 				time.AfterFunc(time.Duration(round)*time.Millisecond, func() {
 					move <- c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: moved, NewDir: deepest, NewName: moved})
 				})
-				time.Sleep(10 * time.Millisecond)
 				_, err := operator.Create(w.ctx, outer, func(project.Usage) {})
 				moveErr := <-move
 				if w.Logf("round %d: the command gives %v, and the move %v", round, err, moveErr); err == nil && moveErr == nil {

@@ -60,6 +60,7 @@ type owner struct {
 
 	transactions transactions
 	accounting   accounting
+	treeJobs     treeJobs
 	liveness     clientLiveness
 	history      history
 	began        watermark.Mark // It is the watermark before this owner's first change.
@@ -78,6 +79,7 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 			claims: map[fsop.Key]clock.Instant{}, reserved: map[fsop.Key]reservation{},
 			intents: map[namespace.TxID]chan struct{}{}, running: map[namespace.TxID]chan struct{}{},
 		},
+		treeJobs:   treeJobs{runs: map[uint64]*jobRun{}},
 		accounting: accounting{watched: map[ident.Project]bool{}, quotas: map[ident.Project]*quota{}},
 		liveness:   newClientLiveness(),
 		tiering:    tiering{flushLock: make(chan struct{}, 1), nudge: make(chan struct{}, 1)},

@@ -40,6 +40,7 @@ func (h *Host) servePeers() {
 	h.serveDiffs()
 	h.serveRepairs()
 	h.serveProjects()
+	h.serveTreeJobs()
 	h.servePublications()
 	previewMethod.Handle(h.Server, h.preview)
 	copyMethod.Handle(h.Server, h.sendCopy)

@@ -23,6 +23,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/journal"
@@ -275,7 +276,7 @@ func (c *Cluster) start(m *machine) {
 	}
 	receipts := m.receipts
 	options := node.Options{
-		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(), Spot: m.spot,
+		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(), Spot: m.spot, NewJobRunner: trees.NewRunner,
 		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
 		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter, Notice: c.o.Notice,
 		Receipts: func(ident.Volume) *journal.Receipts { return receipts },

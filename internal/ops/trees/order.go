@@ -1,0 +1,118 @@
+package trees
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
+)
+
+// withdrawWithin allows for a failover.
+const withdrawWithin = 10 * time.Second
+
+// Clone has the cluster copy a file or a tree as `cp -a` would, but share the files' bytes. The source may be in a snapshot.
+// If it is live, each file is as it was at one moment, though not all at the same.
+func (j *Job) Clone(ctx context.Context, from, to string) error {
+	if err := level.Snapshots.Check(j.client.Level()); err != nil {
+		return err
+	}
+	c := &cloning{Job: j, source: j.live}
+	source, err := c.findSource(ctx, from)
+	if err != nil {
+		return err
+	}
+	target, err := j.findTarget(ctx, to)
+	if err != nil {
+		return err
+	}
+	return target.fail("make", order{j, target, source}.follow(ctx, c.snapshot))
+}
+
+// Remove has the cluster remove a file or a tree, immutable or not. That first checks that the user may remove all of it, and
+// otherwise changes nothing.
+func (j *Job) Remove(ctx context.Context, path string) error {
+	names, err := splitPath(path)
+	if err = cmp.Or(err, level.Snapshots.Check(j.client.Level())); err != nil {
+		return err
+	} else if len(names) == 0 {
+		return errors.New("the root cannot be removed: name a file or a folder in it")
+	}
+	if past, err := j.namesSnapshots(ctx, names); past || err != nil {
+		return cmp.Or(err, errors.New("a snapshot cannot be changed: `shoal snapshot delete` deletes a whole one"))
+	}
+	target, err := j.find(ctx, j.live, "", names)
+	if err != nil {
+		return err
+	}
+	if err = (order{Job: j, target: target}).follow(ctx, 0); errors.Is(err, syscall.ENOENT) {
+		return target.fail("find", syscall.ENOENT)
+	}
+	return target.fail("remove", err)
+}
+
+func (p place) ordered() treejob.Place {
+	at := treejob.Place{Name: p.Name, Ino: p.Ino}
+	if p.dir != nil {
+		at.Dir = p.dir.Ino
+	}
+	return at
+}
+
+// order is a job as its caller sees it.
+type order struct {
+	*Job
+	target, source place
+}
+
+// follow starts a job, or joins the same one, and follows it to its end. If ctx ends first, it tries to call the job off.
+func (j order) follow(ctx context.Context, snapshot ident.Epoch) error {
+	if j.client.Facts().ReadOnly {
+		return syscall.EROFS
+	}
+	spec := treejob.Spec{ID: ident.NewRandom().Uint64(), User: j.user, Target: j.target.ordered(), Source: j.source.ordered(), Snapshot: snapshot}
+	for req := (treejob.Request{Spec: spec}); ; req.Follow = true {
+		status, err := j.client.AskJob(ctx, new(req))
+		if err != nil && ctx.Err() != nil {
+			return j.withdraw(ctx, req)
+		} else if err != nil {
+			return err
+		} else if req.ID = status.ID; status.Over {
+			return j.outcome(status)
+		}
+		j.Done.Store(status.Done)
+		j.Total.Store(status.Total)
+	}
+}
+
+func (j order) outcome(over *treejob.Status) error {
+	if over.Failure != "" {
+		escaped := func(path string) string { return event.Text(path).String() }
+		return errors.New(strings.NewReplacer(treejob.TargetPath, escaped(j.target.path), treejob.SourcePath, escaped(j.source.path),
+			treejob.FolderPath, escaped(strings.TrimSuffix(j.target.path, "/"+j.target.Name))).Replace(over.Failure))
+	}
+	j.Done.Store(max(over.Done, over.Total))
+	return nil
+}
+
+func (j order) withdraw(ended context.Context, req treejob.Request) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), withdrawWithin)
+	defer cancel()
+	req.Withdraw = true
+	switch status, err := j.client.AskJob(ctx, &req); {
+	case err != nil:
+		return fmt.Errorf("%w, but the cluster may go on with the job: repeat the command to wait for it", context.Cause(ended))
+	case status.Withdrawn:
+		return fmt.Errorf("%w, so %q stays as it was", context.Cause(ended), j.target.path)
+	case status.Over:
+		return j.outcome(status)
+	}
+	return fmt.Errorf("%w, but too late: the cluster finishes the job by itself", context.Cause(ended))
+}

@@ -1,0 +1,207 @@
+package trees
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
+	"github.com/shoal-fs/shoal/internal/server/node"
+)
+
+const (
+	jobsAtOnce = 8
+	// A runner reads no bytes, so it uses only the quarter of this that is for metadata.
+	runnerCacheBytes = 32 << 20
+)
+
+// NewRunner is node.Options.NewJobRunner. Each job gets a client of its own, with the node's credential.
+func NewRunner(o node.Options, addr string) treejob.Runner {
+	turns := semaphore.NewWeighted(jobsAtOnce)
+	return func(ctx context.Context, run *treejob.Run) error {
+		if err := turns.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer turns.Release(1)
+		client, err := fsclient.Dial(ctx, fsclient.Options{
+			Addrs: []string{addr}, Credential: o.Credential, Zone: o.Zone, Network: o.Network, Clock: o.Clock, Random: o.Random, Log: o.Log,
+			CacheBytes: runnerCacheBytes, Background: true,
+		})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		ctx = client.ActFor(ctx, &fsop.Principal{Actor: run.By, Project: run.Project})
+		j := NewJob(client, run.User)
+		j.project = run.Project
+		run.Progress(func() (done, total int64) { return j.Done.Load(), j.Total.Load() })
+		return (&running{Job: j, run: run, attempt: o.Random.Uint64()}).finish(ctx)
+	}
+}
+
+// running is one run of a job.
+type running struct {
+	*Job
+	run     *treejob.Run
+	attempt uint64
+	target  place
+}
+
+func (r *running) finish(ctx context.Context) (err error) {
+	if r.target, err = r.enter(ctx, r.live, r.run.Target, treejob.TargetPath); err != nil {
+		return err
+	}
+	switch {
+	case r.run.Status.Withdrawn:
+		return cmp.Or(r.tidy(ctx), errors.New("the job was called off"))
+	case r.run.IsRemoval():
+		return r.removeTree(ctx)
+	}
+	if r.run.Switch.Ino == 0 {
+		err = r.buildClone(ctx)
+	}
+	if err == nil {
+		err = r.target.fail("make", r.makeSwitch(ctx, r.run.Switch.Private, r.target.Name))
+	}
+	return cmp.Or(err, r.tidy(ctx))
+}
+
+// enter checks the folder of a place that the caller has named.
+func (r *running) enter(ctx context.Context, tree fsclient.Bulk, named treejob.Place, path string) (place, error) {
+	at := place{path: path, DirEntry: fsop.DirEntry{Name: named.Name, Entry: fsop.Entry{Ino: named.Ino}}}
+	dir, err := r.open(ctx, tree, place{DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: named.Dir}}}, unix.X_OK)
+	if err == nil {
+		at.dir = &dir.Attr
+	}
+	return at, at.fail("find", err)
+}
+
+// buildClone starts afresh, since an earlier runner may still be changing what it has built.
+func (r *running) buildClone(ctx context.Context) error {
+	c := &cloning{Job: r.Job, source: r.client.Bulk(r.run.Snapshot), snapshot: r.run.Snapshot}
+	source := place{path: treejob.SourcePath, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: r.run.Source.Ino}}}
+	err := r.tidy(ctx)
+	if err == nil && r.run.Source.Dir != 0 {
+		source, err = r.enter(ctx, c.source, r.run.Source, treejob.SourcePath)
+	}
+	if err == nil {
+		err = c.copy(ctx, source, r.target.dir.Ino, r.privateName())
+	}
+	if err != nil {
+		return err
+	}
+	made, err := r.beside(ctx, r.privateName())
+	if err != nil || made.Ino == 0 {
+		return cmp.Or(err, source.fail("find", syscall.ENOENT))
+	}
+	return r.logSwitch(ctx, made.Ino)
+}
+
+func (r *running) removeTree(ctx context.Context) error {
+	if r.run.Switch.Ino == 0 {
+		at, err := r.beside(ctx, r.target.Name)
+		if err == nil && at.Ino != r.target.Ino {
+			err = errors.New("it was moved or replaced meanwhile")
+		}
+		if err == nil {
+			err = r.checkRemovable(ctx, at)
+		}
+		if err == nil {
+			err = r.logSwitch(ctx, at.Ino)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing of %q was removed: %w", r.target.path, err)
+		}
+	}
+	err := r.makeSwitch(ctx, r.target.Name, r.run.Switch.Private)
+	if err != nil {
+		if top, failure := r.live.Stat(ctx, r.target.Ino); errors.Is(failure, syscall.ESTALE) || failure == nil && top.Nlink == 0 {
+			return nil // An earlier runner has finished.
+		}
+		return r.target.fail("remove", err)
+	}
+	aside, err := r.beside(ctx, r.run.Switch.Private)
+	if err == nil && aside.Ino != 0 {
+		err = r.remove(ctx, aside)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; the rest is at %q", err, aside.path)
+	}
+	return nil
+}
+
+func (r *running) logSwitch(ctx context.Context, ino ident.Ino) error {
+	next := treejob.Switch{Private: r.privateName(), Ino: ino}
+	err := r.run.Log(ctx, next)
+	if err == nil {
+		r.run.Switch = next
+	}
+	return err
+}
+
+// makeSwitch moves the job's inode from one name beside the target to another, unless an earlier runner has.
+func (r *running) makeSwitch(ctx context.Context, from, to string) error {
+	dir, ino := r.target.dir.Ino, r.run.Switch.Ino
+	err := r.client.Rename(ctx, r.user, fsop.Rename{Dir: dir, Name: from, NewDir: dir, NewName: to, NoReplace: true, Only: ino})
+	if err == nil || unlessGone(err) != nil {
+		return err
+	}
+	if at, err := r.beside(ctx, to); err != nil || at.Ino == ino {
+		return err
+	}
+	return fmt.Errorf("%q was moved or removed meanwhile", r.target.path)
+}
+
+func (r *running) privatePrefix() string {
+	return fmt.Sprintf("%s%016x-", fsop.PrivatePrefix, r.run.ID)
+}
+func (r *running) privateName() string { return fmt.Sprintf("%s%016x", r.privatePrefix(), r.attempt) }
+
+// beside looks a name up in the target's folder.
+func (r *running) beside(ctx context.Context, name string) (place, error) {
+	found, err := r.live.Lookup(ctx, r.target.dir.Ino, name)
+	at := place{treejob.FolderPath + "/" + name, r.target.dir, fsop.DirEntry{Name: name, Entry: found.Entry}}
+	if name == r.target.Name {
+		at.path = r.target.path
+	}
+	return at, at.fail("find", err)
+}
+
+// tidy removes what it can of the clones that the job's runs have left under private names.
+func (r *running) tidy(ctx context.Context) error {
+	var mu sync.Mutex // It guards left.
+	var left []place
+	prefix := r.privatePrefix()
+	_ = r.each(ctx, r.live, treejob.FolderPath, r.target.dir, func(_ context.Context, at place) error {
+		if strings.HasPrefix(at.Name, prefix) {
+			mu.Lock()
+			defer mu.Unlock()
+			left = append(left, at)
+		}
+		return nil
+	})
+	for _, at := range left {
+		if err := r.run.Log(ctx, r.run.Switch); err != nil { // That proves that no later run had begun at the listing.
+			return err
+		}
+		if at.Name == r.run.Switch.Private { // No runner may publish it once it is being taken apart.
+			if at.Name += "-failed"; r.makeSwitch(ctx, r.run.Switch.Private, at.Name) != nil {
+				continue
+			}
+		}
+		uncounted := NewJob(r.client, r.user)
+		uncounted.project = r.project
+		_ = uncounted.remove(ctx, at)
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package treejob describes the clones and removals of whole trees that a cluster runs. A job is a row on the shard of its
+// target's folder, and whoever owns that shard runs it.
+package treejob
+
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Place Spec Request Status Job Switch
+//msgp:ignore Run Runner
+
+// Ask starts, follows or withdraws a job. It answers when the job is over, or after a moment.
+var Ask = wire.Method[Request, Status]{ID: 663, Name: "tree-job", Role: creds.Client, Confined: wire.ByHandler}
+
+// Place is a name in a folder, with the inode that the caller has seen there, or zero.
+type Place struct {
+	Dir  ident.Ino
+	Name string
+	Ino  ident.Ino
+}
+
+// Spec asks for a clone of the Source at the Target. With no Source, it asks for the Target's removal.
+type Spec struct {
+	ID             uint64 // The caller picks it at random.
+	User           fsop.User
+	Target, Source Place
+	Snapshot       ident.Epoch // It has the Source, unless it is zero.
+}
+
+// IsRemoval reports whether there is no Source.
+func (s *Spec) IsRemoval() bool { return s.Source.Ino == 0 }
+
+// Request starts a job, unless the same one is running.
+type Request struct {
+	Spec
+	// Follow is set once the job is known to have started, so that it never starts again.
+	Follow bool
+	// Withdraw calls the job off, unless it has come to its Switch.
+	Withdraw bool
+}
+
+// Status is how far a job has come.
+type Status struct {
+	ID uint64 // It is not the request's if that has joined another's job.
+	// Done counts the files and folders that the present runner has been through, and Total those that a removal has found.
+	Done, Total int64
+	Withdrawn   bool
+	Over        bool
+	Failure     string
+}
+
+// These stand in a Failure for paths that only the caller knows. Folder is that of the target.
+const TargetPath, SourcePath, FolderPath = "//target", "//source", "//folder"
+
+// Switch is the one rename that others see of a job: an inode goes from a private name to the target, or the other way. It is
+// logged first, so that every runner of the job makes the same one, and none makes it twice.
+type Switch struct {
+	Private string
+	Ino     ident.Ino
+}
+
+// Job is what the shard stores.
+type Job struct {
+	Spec
+	By      event.Actor
+	Project ident.Project // It is that of the caller's credential, or zero.
+	Switch  Switch
+	Status  Status
+	EndedAt fsop.Time
+}
+
+// Run is one owner's attempt at a job. An earlier owner's may still be making changes.
+type Run struct {
+	Job
+	// Progress is given a function that returns Status.Done and Status.Total.
+	Progress func(func() (done, total int64))
+	// Log stores the job's Switch. It fails if the job has another runner by now, or has been withdrawn and the Switch is not zero.
+	Log func(context.Context, Switch) error
+}
+
+// Runner carries a job out. Unless ctx has ended, its result is the job's.
+type Runner func(ctx context.Context, run *Run) error
