@@ -237,7 +237,7 @@ func (j *Job) note(action Action, n *node) {
 
 // wanted returns what the copy of a node is to be: all that the user may give it, as with `cp -a`, and that the target can hold.
 func (j *Job) wanted(from *node) *node {
-	if j.user.Privileged() && from.ACL == "" && from.DefaultACL == "" {
+	if j.user.Privileged() && from.ACL == "" && from.DefaultACL == "" && len(from.xattrs) == 0 {
 		return from
 	}
 	want := *from
@@ -249,6 +249,9 @@ func (j *Job) wanted(from *node) *node {
 	if !j.keepsACLs || !want.DefaultACL.Fits() {
 		want.DefaultACL = ""
 	}
+	if !fsop.XattrsFit(want.xattrs) {
+		want.xattrs = nil
+	}
 	return &want
 }
 
@@ -256,6 +259,9 @@ func (j *Job) wanted(from *node) *node {
 func (j *Job) count(ctx context.Context, from, want *node) {
 	if j.Counts.Checked.Add(1); !want.hasOwnersOf(from) {
 		j.Counts.Disowned.Add(1)
+	}
+	if len(want.xattrs) < len(from.xattrs) {
+		j.fail(ctx, from, fmt.Errorf("its extended attributes take over %d KiB, so its copy lacks them", fsop.MaxXattrBytes>>10))
 	}
 	if lost := want.ACL != from.ACL || want.DefaultACL != from.DefaultACL; lost && j.keepsACLs {
 		j.fail(ctx, from, fmt.Errorf("it has an ACL of over %d entries, so its copy lacks that, and grants nobody more", fsop.MaxACLEntries))

@@ -229,6 +229,7 @@ func TestAnArtistGetsCopiesOfTheirOwnAndOnlyWhatTheyMayRead(t *testing.T) {
 			t.Errorf("the copy has mode %v, and is of user %d", mode, attr.UID)
 		}
 		s.sh("echo more >> sealed/tool; rm -r sealed/gone")
+		s.must(s.worker.Chmod("show/sealed", 0))
 		s.in(transfer.Options{Delete: true})
 		s.wantChanges(s.in(transfer.Options{Delete: true, Verify: true}))
 		s.must(s.worker.WriteFile("show/secret", []byte("x"), 0o600), s.worker.MkdirAll("show/vault/inner", 0o700))

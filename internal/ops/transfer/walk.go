@@ -153,8 +153,10 @@ func (j *Job) compare(ctx context.Context, f *folder) ([]*entry, error) {
 		var err error
 		if listed {
 			entries, err = j.addCopies(ctx, f, entries)
+		} else {
+			err = j.target.describe(ctx, f.to)
 		}
-		if err = cmp.Or(err, j.target.describe(ctx, f.to)); err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("its copy cannot be listed: %w", err)
 		}
 	}
@@ -198,9 +200,13 @@ func (j *Job) listSource(ctx context.Context, f *folder) (entries []*entry) {
 	return entries
 }
 
-// addCopies pairs the entries with those of the folder's copy.
+// addCopies describes the folder's copy, and pairs its entries with those of the source.
 func (j *Job) addCopies(ctx context.Context, f *folder, entries []*entry) ([]*entry, error) {
-	copies, err := j.target.list(ctx, f.to)
+	var copies []*node
+	err := j.unlocking(ctx, f, func() (err error) {
+		copies, err = j.target.list(ctx, f.to)
+		return cmp.Or(err, j.target.describe(ctx, f.to))
+	})
 	byName := make(map[string]*entry, len(entries))
 	for _, e := range entries {
 		byName[e.name] = e

@@ -123,3 +123,13 @@ type Xattr struct {
 	Name  string
 	Value []byte
 }
+
+// XattrsFit reports whether one inode can hold some extended attributes.
+func XattrsFit(all []Xattr) bool {
+	size, names := 0, 0
+	for _, x := range all {
+		size += len(x.Name) + len(x.Value)
+		names += len(x.Name) + 1
+	}
+	return size <= MaxXattrBytes && names <= MaxXattrValue // listxattr(2) returns no more than one value's size
+}

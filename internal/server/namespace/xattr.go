@@ -84,12 +84,7 @@ func (t *Txn) editXattrs(node *inode, set *fsop.SetXattr) error {
 }
 
 func (t *Txn) putXattrs(node *inode, all []fsop.Xattr) error {
-	size, names := 0, 0
-	for _, x := range all {
-		size += len(x.Name) + len(x.Value)
-		names += len(x.Name) + 1
-	}
-	if size > fsop.MaxXattrBytes || names > fsop.MaxXattrValue { // listxattr(2) returns no more than one value's size
+	if !fsop.XattrsFit(all) {
 		return syscall.ENOSPC
 	}
 	if node.HasXattrs = len(all) > 0; node.HasXattrs {
