@@ -110,6 +110,9 @@ type Pipeline struct {
 	// fetchedAt is the clock.Instant at which a request last needed metadata from the bucket, or zero.
 	fetchedAt atomic.Int64
 
+	// writers takes mu for proposals.
+	writers combiner
+
 	// mu guards the fields below, and the order of records in the log.
 	mu *sync.RWMutex
 	// store and summary are the state after the record at last, whether that is visible or not.
@@ -133,7 +136,7 @@ type Pipeline struct {
 // New returns a pipeline without a state. Adopt gives it one, and Start lets it serve.
 func New(o Options) *Pipeline {
 	return &Pipeline{
-		shard: o.Shard, env: o.Env, clock: o.Clock, lifetime: o.Lifetime, fenced: o.Fenced, mu: o.Lock,
+		shard: o.Shard, env: o.Env, clock: o.Clock, lifetime: o.Lifetime, fenced: o.Fenced, mu: o.Lock, writers: combiner{lock: o.Lock},
 		pending: newPendingSet(), holds: namespace.Holds{}, wanted: map[fsop.Key]int{}, woken: make(chan struct{}),
 	}
 }

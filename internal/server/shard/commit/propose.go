@@ -89,9 +89,8 @@ func (p *Pipeline) Submit(ctx context.Context, proposal *Proposal) (*Record, err
 	var keepCreditUntil time.Time
 	for waiting := ctx; ; {
 		r := &Record{trace: calltrace.From(ctx)}
-		p.mu.Lock()
-		result := p.outcomeOf(p.buildAndStage(ctx, proposal, r))
-		p.mu.Unlock()
+		var result outcome
+		p.writers.run(func() { result = p.outcomeOf(p.buildAndStage(ctx, proposal, r)) })
 		if r.pos != 0 {
 			credit.GiveBack()
 			loaded.Release()
