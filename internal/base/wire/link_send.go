@@ -32,6 +32,10 @@ func (l *link) sendAndUnlock(h header, body outgoing) (end int64) {
 // crowded link it leaves the write to another, so that the frames which it sends next can share the system call.
 func (l *link) sendNowAndUnlock(h header, body outgoing) {
 	l.enqueue(h, body)
+	l.writeNowAndUnlock()
+}
+
+func (l *link) writeNowAndUnlock() {
 	if l.writing || l.queued == nil || !l.crowded.Load() {
 		l.writeAndUnlock(false)
 		return

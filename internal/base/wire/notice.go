@@ -15,9 +15,18 @@ import (
 // ErrForestalled ends a call whose caller has learned the answer in another way.
 var ErrForestalled = errors.New("the call was answered by a notice")
 
-// Notify sends a notice, if the client is connected and keeps up. It never waits.
-func (s *Server) Notify(to ident.Client, notice msgp.Marshaler) {
-	found, _ := s.notified.Load(to)
+// Notices gathers notices, so that all those for one client share a write.
+type Notices struct {
+	server *Server
+	posted []*serverConn
+}
+
+// Notices returns an empty batch, whose Send must follow.
+func (s *Server) Notices() *Notices { return &Notices{server: s} }
+
+// Add queues a notice, if the client is connected and keeps up.
+func (n *Notices) Add(to ident.Client, notice msgp.Marshaler) {
+	found, _ := n.server.notified.Load(to)
 	c, connected := found.(*serverConn)
 	if !connected {
 		return
@@ -29,13 +38,26 @@ func (s *Server) Notify(to ident.Client, notice msgp.Marshaler) {
 		c.mu.Unlock()
 		return
 	}
-	c.sendNowAndUnlock(header{kind: frameNotice}, body)
+	c.postAndUnlock(header{kind: frameNotice}, body)
+	n.posted = append(n.posted, c)
 }
 
-// NotifyAll is Notify for every client.
+// Send never waits.
+func (n *Notices) Send() {
+	for _, c := range n.posted {
+		if c.posted.Swap(false) {
+			c.mu.Lock()
+			c.writeNowAndUnlock()
+		}
+	}
+}
+
+// NotifyAll sends a notice to every client.
 func (s *Server) NotifyAll(notice msgp.Marshaler) {
+	notices := s.Notices()
+	defer notices.Send()
 	for to := range s.notified.Range {
-		s.Notify(to.(ident.Client), notice)
+		notices.Add(to.(ident.Client), notice)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestNoticesDoNotKeepAOneWayLinkAlive(t *testing.T) {
 		defer cancel()
 		go func() {
 			for clock.Sleep(ctx, 10*time.Millisecond) == nil {
-				f.node.Server.Notify(f.client.ID(), &wire.Empty{})
+				f.node.Server.NotifyAll(&wire.Empty{})
 			}
 		}()
 		time.AfterFunc(4*time.Second, func() { f.Net.Cut("c", "n") }) // until then, pings keep the call going

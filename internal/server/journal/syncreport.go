@@ -34,11 +34,13 @@ func (l *Log) forgetReports() {
 
 // giveReports follows a batch's sync.
 func (s *Service) giveReports(batch *offerBatch, answers []answer) {
+	notices := s.options.Server.Notices()
+	defer notices.Send()
 	for i, a := range answers {
 		for _, due := range batch.Offers[i].Reports {
 			if a.Verdict == taken && a.Synced.Pos >= due.Report.Pos {
 				due.Report.Volume = s.volume.ID()
-				s.options.Server.Notify(due.To, &due.Report)
+				notices.Add(due.To, &due.Report)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -107,9 +108,16 @@ func (d *draft) set(key string, value []byte) {
 	}
 }
 
+// encodeBytes is more than an encoder asks for, unless its value has a long list.
+const encodeBytes = 4 << 10
+
+var encodeRoom = sync.Pool{New: func() any { return new([encodeBytes]byte) }}
+
 // encode returns the stored form in a slice with no room to spare, since the overlay keeps it.
 func encode(value msgp.Marshaler) []byte {
-	raw, err := value.MarshalMsg(nil)
+	room := encodeRoom.Get().(*[encodeBytes]byte)
+	defer encodeRoom.Put(room)
+	raw, err := value.MarshalMsg(room[:0])
 	if err != nil {
 		panic(fmt.Sprintf("namespace: cannot encode %T: %v", value, err))
 	}
@@ -144,7 +152,12 @@ func (t *Txn) undo() {
 	t.Summary, t.Outdated, t.Emptied, t.Resized, t.GivenAway = t.before, nil, nil, false, false
 }
 
-func (t *Txn) outdate(k fsop.Key) { t.Outdated = append(t.Outdated, k) }
+func (t *Txn) outdate(k fsop.Key) {
+	if t.Outdated == nil {
+		t.Outdated = make([]fsop.Key, 0, len(t.draft.room))
+	}
+	t.Outdated = append(t.Outdated, k)
+}
 
 // touch marks an inode changed by this record. Its ctime always moves, also where the clocks of successive owners
 // differ a little, since programs compare times to notice changes.

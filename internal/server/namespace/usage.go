@@ -31,7 +31,7 @@ func (t *Txn) recharge(ino ident.Ino, node *inode) {
 	var was inode
 	if ino != t.born && ino.Born() != t.pos || t.draft.find(string(inodeKey(ino))) >= 0 { // looking for a new inode could wait for the bucket
 		var err error
-		was, _, err = get[inode](t.Map, inodeKey(ino))
+		was, _, err = getInode(t.Map, ino)
 		t.fail(err)
 	}
 	id, charge := was.Project, project.Usage{}

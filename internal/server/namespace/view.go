@@ -79,9 +79,13 @@ type stored[T any] interface {
 func decode[T any, P stored[T]](key string, raw []byte) (T, error) {
 	var value T
 	if _, err := P(&value).UnmarshalMsg(raw); err != nil {
-		return value, wire.Errorf(wire.Corrupt, "the value of key %x cannot be read: %v", key, err)
+		return value, unreadable(key, err)
 	}
 	return value, nil
+}
+
+func unreadable(key string, cause error) error {
+	return wire.Errorf(wire.Corrupt, "the value of key %x cannot be read: %v", key, cause)
 }
 
 // get returns the zero value if the key is absent.
@@ -113,7 +117,7 @@ func (v View) inode(aspect fsop.Key) (inode, error) {
 	if err := v.unheld(aspect); err != nil {
 		return inode{}, err
 	}
-	node, found, err := get[inode](v.Map, inodeKey(aspect.Ino))
+	node, found, err := getInode(v.Map, aspect.Ino)
 	if err == nil && (!found || v.past && node.Nlink == 0) {
 		err = syscall.ESTALE
 	}

@@ -26,10 +26,12 @@ func (p *Pipeline) SettleLater(r *Record, done func(error)) {
 			return
 		}
 		r.trace.Mark(calltrace.Commit)
-		p.mu.Lock()
-		published := p.publishReady()
-		visible := firstHidden([]*Record{r})
-		p.mu.Unlock()
+		var published []publication
+		var visible <-chan struct{}
+		p.writers.run(func() {
+			published = p.publishReady()
+			visible = firstHidden([]*Record{r})
+		})
 		if p.acknowledge(published); visible != nil {
 			go func() {
 				if p.Await(p.lifetime, visible) != nil {

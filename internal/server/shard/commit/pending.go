@@ -157,13 +157,31 @@ func (p *Pipeline) VisibleThrough() ident.Pos {
 type latestMap struct {
 	pipeline *Pipeline
 	reader   *Record
+	// read has the last few keys that were read, since a change reads most of its keys several times.
+	read  [6]image
+	reads int
+}
+
+// stored reads the store, which does not change while a record is built.
+func (m *latestMap) stored(key string) ([]byte, error) {
+	for i := range min(m.reads, len(m.read)) {
+		if m.read[i].key == key {
+			return m.read[i].value, nil
+		}
+	}
+	value, err := m.pipeline.store.Get(key)
+	if err == nil {
+		m.read[m.reads%len(m.read)] = image{key, value}
+		m.reads++
+	}
+	return value, err
 }
 
 func (m *latestMap) Get(key string) ([]byte, error) {
 	if h, ok := m.pipeline.pending.keys[key]; ok {
 		m.reader.buildOn(h.newest)
 	}
-	return m.pipeline.store.Get(key)
+	return m.stored(key)
 }
 
 func (m *latestMap) Scan(from, to string, fn func(key string, value []byte) bool) error {

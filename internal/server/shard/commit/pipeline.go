@@ -110,7 +110,7 @@ type Pipeline struct {
 	// fetchedAt is the clock.Instant at which a request last needed metadata from the bucket, or zero.
 	fetchedAt atomic.Int64
 
-	// writers takes mu for proposals.
+	// writers takes mu to stage records and to publish them.
 	writers combiner
 
 	// mu guards the fields below, and the order of records in the log.

@@ -143,7 +143,8 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 	case p.Paused() || p.Suspended():
 		return errPaused
 	}
-	latest := namespace.View{Map: &latestMap{pipeline: p, reader: r}, Holds: p.enforcedHolds(), Together: tier.Together}
+	state := &latestMap{pipeline: p, reader: r}
+	latest := namespace.View{Map: state, Holds: p.enforcedHolds(), Together: tier.Together}
 	t := namespace.Begin(latest, p.summary, p.shard, p.last+1, p.clock.Wall())
 	t.Raise(p.env.Level())
 	if err := proposal.Build(t); err != nil || t.Err() != nil {
@@ -154,12 +155,12 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 		return nil
 	}
 	// Nothing may fail once the store has begun to change, so the values that will be overwritten are read first.
-	var before [][]byte
+	before := make([][]byte, 0, 8)
 	for key := range t.Writes {
 		if t.IsNew(key) && namespace.Observable(key) {
 			before = append(before, nil)
 		} else if namespace.Observable(key) {
-			value, err := p.store.Get(key)
+			value, err := state.stored(key)
 			if err != nil {
 				return err
 			}
@@ -186,6 +187,7 @@ func (p *Pipeline) buildAndStage(ctx context.Context, proposal *Proposal, r *Rec
 func (p *Pipeline) stage(proposal *Proposal, r *Record, t *namespace.Txn, header []byte, before [][]byte) {
 	p.last++
 	r.pos, r.outdated, r.Emptied, r.onPublish = p.last, t.Outdated, t.Emptied, proposal.Published
+	r.images = make([]image, 0, len(before))
 	r.recall = p.env.Revoke(proposal, r, t)
 	for key, value := range t.Writes {
 		if namespace.Observable(key) {

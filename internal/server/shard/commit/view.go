@@ -53,8 +53,12 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 // their turns only if they fail or have to wait.
 func (p *Pipeline) Glance(ctx context.Context, read func(View) error) error {
 	arrived := p.clock.Now()
-	p.mu.RLock()
-	done := !p.env.Gone() && read(View{View: p.visibleTo(ctx, arrived), Waited: p.clock.Now().Sub(arrived)}) == nil
+	var waited time.Duration
+	if !p.mu.TryRLock() {
+		p.mu.RLock()
+		waited = p.clock.Now().Sub(arrived)
+	}
+	done := !p.env.Gone() && read(View{View: p.visibleTo(ctx, arrived), Waited: waited}) == nil
 	p.mu.RUnlock()
 	if !done {
 		return p.View(ctx, read)
