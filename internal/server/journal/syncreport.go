@@ -10,6 +10,19 @@ import (
 // A replica that has synced a record may tell the client whose change it is. A report is a replica's acknowledgment to
 // somebody else, so it is given on the same terms, and the owner must reckon with reports that it never hears of.
 
+// queuedFactor is how many round trips a commit takes before half of one is not worth three more messages.
+const queuedFactor = 5
+
+// WorthReporting is false while the replicas are busy, and commits spend nearly all their time in queues. Reports would then
+// only lengthen those.
+func (l *Log) WorthReporting() bool {
+	took := l.service.commitTime.value()
+	return slices.ContainsFunc(l.followers, func(f *follower) bool {
+		batches, _ := f.peer.inFlight(lightRoute)
+		return !f.peer.local() && (batches == 0 || took < queuedFactor*f.peer.backlog.distance())
+	})
+}
+
 // ReportTo has the replicas give a client reports for the next record. Stage must follow, under the same lock of the caller's.
 func (l *Log) ReportTo(to ident.Client, report fsop.SyncReport) {
 	l.mu.Lock()

@@ -46,7 +46,7 @@ func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
 	}
 	o := m.owner
 	m.renewal = m.renew(r, t)
-	if m.alone && !m.sharesSize(r) && o.commits.MarkEarly(r) {
+	if m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r) {
 		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
 	}
