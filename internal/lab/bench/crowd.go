@@ -190,6 +190,7 @@ func (r *crowdRun) play(ctx context.Context, start time.Time, idle time.Duration
 		}
 		slices.Sort(waits)
 		r.file.Steps = append(r.file.Steps, crowdStep{step.name, waits[len(waits)/2], waits[len(waits)-1], max(0, r.nodeCPU()-before)})
+		r.console.step("That took %.1f s", waits[len(waits)-1].Seconds())
 	}
 	return nil
 }
