@@ -235,13 +235,35 @@ func TestTheFolderIsPrivateAndOthersFilesStay(t *testing.T) {
 	}
 }
 
-func TestTheCacheGivesWayOnADiskThatFills(t *testing.T) {
-	const diskBytes, length = 40 << 20, 512 << 10
+func smallDisk(t *testing.T, options string) string {
 	disk := t.TempDir()
-	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=40m"); err != nil {
+	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, options); err != nil {
 		t.Skip("a small disk needs root:", err)
 	}
-	defer func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) }()
+	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	return disk
+}
+
+func TestTheCacheLeavesInodesForJobs(t *testing.T) {
+	for _, inodes := range []string{"200", "0"} { // Zero is no limit.
+		disk := smallDisk(t, "size=40m,nr_inodes="+inodes)
+		withCache(t, Options{disk, 1 << 30}, func(r *rig) {
+			for number := range 300 {
+				if r.put(number, 100); !r.has(number, 100) {
+					r.t.Fatalf("chunk %d is not kept on a disk with %s inodes", number, inodes)
+				}
+			}
+			for range 200 / spareShare {
+				_, err := os.MkdirTemp(disk, "job")
+				must(r.t, err)
+			}
+		})
+	}
+}
+
+func TestTheCacheGivesWayOnADiskThatFills(t *testing.T) {
+	const diskBytes, length = 40 << 20, 512 << 10
+	disk := smallDisk(t, "size=40m")
 	withCache(t, Options{disk, 1 << 30}, func(r *rig) {
 		for number := range 100 {
 			r.put(number, length)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -17,7 +18,7 @@ const (
 	// ownFolder is made inside the user's folder, which may be open to all, or hold other things.
 	ownFolder = "shoal-cache"
 
-	// The cache leaves one part in spareShare of its disk free for the machine's jobs, and at most mostSpare.
+	// The cache leaves one part in spareShare of its disk's bytes and inodes free for the machine's jobs, and at most mostSpare bytes.
 	spareShare = 20
 	mostSpare  = 4 << 30
 
@@ -115,11 +116,15 @@ func (f *folder) remove(name chunk.Name) error {
 	return nil
 }
 
-// room returns how much more the disk can give. It is negative if the cache must give some back.
-func (f *folder) room() (int64, error) {
+// room returns how many more bytes and files the disk can take. Either is negative if the cache must give some back.
+func (f *folder) room() (bytes, files int64, _ error) {
 	var disk unix.Statfs_t
 	if err := unix.Fstatfs(int(f.self.Fd()), &disk); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return int64(disk.Bavail)*disk.Bsize - min(int64(disk.Blocks)*disk.Bsize/spareShare, mostSpare), nil
+	bytes = int64(disk.Bavail)*disk.Bsize - min(int64(disk.Blocks)*disk.Bsize/spareShare, mostSpare)
+	if disk.Files == 0 { // Btrfs, for one, has no limit on inodes.
+		return bytes, math.MaxInt32, nil
+	}
+	return bytes, int64(disk.Ffree) - int64(disk.Files/spareShare), nil
 }

@@ -107,12 +107,12 @@ func (w *writer) write(p piece) error {
 	return nil
 }
 
-// makeRoom evicts until so many more bytes fit both the cache and its disk.
+// makeRoom evicts until so many more bytes, and one more file, fit both the cache and its disk.
 func (w *writer) makeRoom(bytes int64) error {
-	room, err := w.owned.room()
+	room, inodes, err := w.owned.room()
 	for err == nil {
 		space, files := w.index.size()
-		if bytes <= min(room, w.Bytes-space) && int64(files) < w.Bytes/chunk.Size+smallFiles {
+		if bytes <= min(room, w.Bytes-space) && inodes > 0 && int64(files) < w.Bytes/chunk.Size+smallFiles {
 			return nil
 		}
 		victim, found := w.index.evict()
@@ -122,7 +122,7 @@ func (w *writer) makeRoom(bytes int64) error {
 		if err = w.owned.remove(victim.name); err != nil {
 			w.index.set(victim.name, victim.space, victim.used)
 		}
-		room += victim.space
+		room, inodes = room+victim.space, inodes+1
 	}
 	return err
 }
