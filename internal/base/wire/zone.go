@@ -15,6 +15,9 @@ type ReadTraffic struct {
 	CrossZoneBytes uint64
 }
 
+// Zone returns the zone that the client tells the nodes, if any.
+func (c *Client) Zone() ident.Zone { return c.zone }
+
 // Chore is a reply that may be for a node's own work. Its payload then serves no reader, and is left out of ReadTraffic.
 type Chore interface{ IsChore() bool }
 

@@ -76,7 +76,7 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 		options.Zones = []ident.Zone{""}
 	}
 	for _, zone := range options.Zones {
-		if zone != "" && !slices.ContainsFunc(options.Router.Table().Nodes, func(n route.Node) bool { return n.Zone == zone }) {
+		if zone != "" && !options.Router.Table().HasZone(zone) {
 			return Progress{}, fmt.Errorf("no node runs in zone %q: `shoal status` lists the nodes' zones", zone)
 		}
 		w.readers = append(w.readers, cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Zone: zone, Random: ident.NewRandom(), Keep: true}))

@@ -118,6 +118,11 @@ func (t *Table) sameOwners(other *Table, shard ident.Shard) bool {
 // Has reports whether a node in the table has the address.
 func (t *Table) Has(addr string) bool { return t.ref(addr) != 0 }
 
+// HasZone reports whether any of the nodes is in a zone.
+func (t *Table) HasZone(zone ident.Zone) bool {
+	return slices.ContainsFunc(t.Nodes, func(n Node) bool { return n.Zone == zone })
+}
+
 // ActiveBut returns the addresses of the steady nodes that are neither joining nor leaving, except for one.
 func (t *Table) ActiveBut(addr string) (addrs []string) {
 	for _, node := range t.Nodes {
