@@ -12,6 +12,9 @@ const (
 	// SpotNodes lets a node join that must never be given a shard or a replica.
 	SpotNodes Gate = "spot nodes"
 
+	// DormantSuccessors lets a segment have a successor, which may take over while the bucket is down.
+	DormantSuccessors Gate = "failover without the bucket"
+
 	// ReplicatedRenewals lets a takeover rely on the replicas having heard of every renewal of a lock.
 	ReplicatedRenewals Gate = "silences that outlast a takeover"
 

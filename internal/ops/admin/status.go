@@ -158,6 +158,8 @@ func (s *sight) replicated(health planner.Health) bool {
 }
 
 func (s *sight) status() *Status {
+	s = new(*s)
+	s.Config = planner.WithWoken(s.Config, s.view())
 	health := planner.Assess(s.Config, s.view())
 	status := &Status{
 		Cluster:               s.Cluster.String(),

@@ -100,7 +100,7 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 	shard, newest := &s.config.Shards[s.id], ident.Epoch(math.MaxUint64)
 	if segment := shard.Newest(); segment != nil { // any later object is from a salvage that did not finish
-		newest = segment.Epoch
+		newest = max(segment.Epoch, segment.Successor.Epoch)
 	}
 	if s.search, err = s.objects.FindCheckpoint(ctx, s.id, newest, s.undone); err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Shard Segment Replica Checkpoint SegmentID Link ShardReport VolumeReport Copy
+//msgp:vartuple Shard Segment Successor Replica Checkpoint SegmentID Link ShardReport VolumeReport Copy
 //msgp:limit arrays:1048576
 
 // Shard says where a shard's log is.
@@ -49,6 +49,14 @@ type Segment struct {
 	// Spoilt is set once a takeover has found that damage, or old disks, may have cost the segment a committed record.
 	// It counts until the segment is closed.
 	Spoilt bool
+	// Successor is zero unless the segment has Started, and is not Closed.
+	Successor Successor
+}
+
+// Successor is a takeover that has been declared ahead of need. Its epoch is below those of the shard's later segments.
+type Successor struct {
+	Epoch ident.Epoch
+	Owner ident.Boot
 }
 
 // Replica is one copy of a segment.

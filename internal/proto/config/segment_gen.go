@@ -369,8 +369,8 @@ func (z *Replica) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -398,6 +398,18 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Started)
 	o = msgp.AppendBool(o, z.Spoilt)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Successor.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor", "Epoch")
+		return
+	}
+	o, err = z.Successor.Owner.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor", "Owner")
+		return
+	}
 	return
 }
 
@@ -491,6 +503,40 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = z.Successor.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor", "Epoch")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = z.Successor.Owner.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor", "Owner")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -509,7 +555,7 @@ func (z *Segment) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.End.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + z.End.Msgsize() + msgp.BoolSize + msgp.BoolSize + 1 + z.Successor.Epoch.Msgsize() + z.Successor.Owner.Msgsize()
 	return
 }
 
@@ -883,6 +929,67 @@ func (z *ShardReport) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += 1 + z.Needed[za0001].Epoch.Msgsize() + z.Needed[za0001].End.Msgsize() + z.Needed[za0001].Span.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Successor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o, err = z.Owner.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Owner")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Successor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Owner.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Successor) Msgsize() (s int) {
+	s = 1 + z.Epoch.Msgsize() + z.Owner.Msgsize()
 	return
 }
 

@@ -83,6 +83,9 @@ func (c *Config) declare(shard ident.Shard, segment Segment, volumes []ident.Vol
 		}
 		segment.Replicas = append(segment.Replicas, Replica{Volume: volume, Boot: node.Boot, Zone: node.Zone})
 	}
+	if s.IsDormant(c.Epoch) { // Nobody has seen it yet, and two segments cannot share an epoch.
+		s.Succeeded().Successor = Successor{}
+	}
 	segment.Epoch = c.Epoch
 	s.Segments = append(s.Segments, segment)
 	return nil
@@ -100,8 +103,15 @@ func (c *Config) usableHolder(volume ident.Volume) (*Node, error) {
 }
 
 // ApplyShardReport marks the reporter's segment as started, closes the earlier ones that it needs, and drops the other
-// earlier ones. It reports whether c changed. An old or repeated report does no harm.
+// earlier ones. If no later one has been declared, it declares a successor. It reports whether c changed. An old or repeated
+// report does no harm.
 func (c *Config) ApplyShardReport(report ShardReport) (changed bool) {
+	c.listIfDormant(SegmentID{report.Shard, report.Epoch})
+	for _, link := range report.Needed {
+		if RuleListWokenSuccessor.Kept() {
+			c.listIfDormant(SegmentID{report.Shard, link.Epoch})
+		}
+	}
 	own := c.Segment(SegmentID{report.Shard, report.Epoch})
 	if own == nil || own.Closed || c.Shards[report.Shard].Salvage != 0 {
 		return false
@@ -118,12 +128,12 @@ func (c *Config) ApplyShardReport(report ShardReport) (changed bool) {
 			if link < 0 {
 				continue
 			}
-			segment.Closed, segment.End = true, report.Needed[link].End
+			segment.Closed, segment.End, segment.Successor = true, report.Needed[link].End, Successor{}
 		}
 		kept = append(kept, segment)
 	}
 	s.Segments = kept
-	return changed
+	return s.Newest().Epoch == report.Epoch && c.declareSuccessor(report.Shard) || changed
 }
 
 // ApplyVolumeReport marks replicas complete and segments spoilt. It drops void segments, which is what keeps a shard's
@@ -138,6 +148,7 @@ func (c *Config) ApplyVolumeReport(report VolumeReport) (changed bool) {
 		}
 	}
 	for _, id := range report.Spoilt {
+		c.listIfDormant(id)
 		if segment := c.Segment(id); segment != nil && !segment.Closed && !segment.Spoilt && c.Shards[id.Shard].Salvage == 0 {
 			segment.Spoilt, changed = true, true
 		}

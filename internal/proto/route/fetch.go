@@ -175,7 +175,8 @@ func (r *Router) follow() {
 
 // fetch installs a node's table if that is newer than have, and returns its epoch.
 func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.Duration) (ident.Epoch, error) {
-	d, _, err := getTable.Call(ctx, r.client, addr, &tableRequest{Have: have.Epoch, Wait: wait, CacheID: have.CacheID})
+	req := &tableRequest{Have: have.Epoch, Wait: wait, CacheID: have.CacheID, Woken: uint16(len(r.view.Load().allWoken()))}
+	d, _, err := getTable.Call(ctx, r.client, addr, req)
 	if err != nil {
 		return 0, err
 	}
@@ -189,5 +190,6 @@ func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.
 		}
 		r.Update(table)
 	}
+	r.learnWoken(d)
 	return d.Epoch, nil
 }

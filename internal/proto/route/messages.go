@@ -32,10 +32,12 @@ type tableRequest struct {
 	Have    ident.Epoch
 	Wait    time.Duration
 	CacheID ident.CacheID // of the table that the asker has
+	// Woken counts the woken successors that the asker knows of beside that table.
+	Woken uint16
 }
 
 // delta leads from the table of epoch Base, or from nothing if that is zero, to the answering node's table.
-// If that is no newer than the asker's, only Epoch and Crowd are set.
+// If that is no newer than the asker's, only Epoch, Crowd and Woken are set.
 type delta struct {
 	Epoch     ident.Epoch
 	Base      ident.Epoch
@@ -52,6 +54,8 @@ type delta struct {
 	Level level.Level
 	// Policy is nil if it is that of the base.
 	Policy *config.Policy
+	// Woken has the shards that dormant successors have taken over from the owners of Epoch, unless the asker knows them.
+	Woken []move
 }
 
 // vouchRequest asks whether the node at Addr is up. Detoured says that the asker already goes through this one.

@@ -127,8 +127,8 @@ func (z *Node) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -181,6 +181,18 @@ func (z *delta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Policy")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Woken)))
+	for za0004 := range z.Woken {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Woken[za0004].Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Woken", za0004, "Shard")
+			return
+		}
+		o = msgp.AppendUint16(o, z.Woken[za0004].Serving)
+		o = msgp.AppendUint16(o, z.Woken[za0004].Coming)
 	}
 	return
 }
@@ -390,6 +402,65 @@ func (z *delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Woken")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Woken) >= int(zb0007) {
+			z.Woken = (z.Woken)[:zb0007]
+		} else {
+			z.Woken = make([]move, zb0007)
+		}
+		for za0004 := range z.Woken {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Woken", za0004)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Woken[za0004].Shard.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Woken", za0004, "Shard")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Woken[za0004].Serving, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Woken", za0004, "Serving")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Woken[za0004].Coming, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Woken", za0004, "Coming")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -417,6 +488,10 @@ func (z *delta) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Policy.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Woken {
+		s += 1 + z.Woken[za0004].Shard.Msgsize() + msgp.Uint16Size + msgp.Uint16Size
 	}
 	return
 }
@@ -490,8 +565,8 @@ func (z *move) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *tableRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Have.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Have")
@@ -503,6 +578,7 @@ func (z *tableRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CacheID")
 		return
 	}
+	o = msgp.AppendUint16(o, z.Woken)
 	return
 }
 
@@ -539,6 +615,14 @@ func (z *tableRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Woken, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Woken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -553,7 +637,7 @@ func (z *tableRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tableRequest) Msgsize() (s int) {
-	s = 1 + z.Have.Msgsize() + msgp.DurationSize + z.CacheID.Msgsize()
+	s = 1 + z.Have.Msgsize() + msgp.DurationSize + z.CacheID.Msgsize() + msgp.Uint16Size
 	return
 }
 

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -60,6 +61,7 @@ type Router struct {
 type view struct {
 	table    *Table
 	hints    []atomic.Pointer[string] // by shard: an address to prefer to the table's
+	woken    atomic.Pointer[woken]
 	replaced chan struct{}
 }
 
@@ -191,7 +193,7 @@ func (v *view) addr(shard ident.Shard) string {
 	if hint := v.hints[shard].Load(); hint != nil {
 		return *hint
 	}
-	return v.table.addr(v.table.shards[shard].serving)
+	return v.table.addr(cmp.Or(v.allWoken()[shard], v.table.shards[shard].serving))
 }
 
 // Has reports whether a node in the newest table has the address.
@@ -204,7 +206,7 @@ func (r *Router) Hint(shard ident.Shard, addr string) {
 		return
 	}
 	v.hints[shard].Store(&addr)
-	if !v.table.mayServe(shard, addr) {
+	if !v.mayServe(shard, addr) {
 		r.Refresh()
 	}
 }

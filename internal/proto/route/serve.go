@@ -27,6 +27,7 @@ func (r *Router) Serve(server *wire.Server) {
 	r.remember(r.Table())
 	r.mu.Unlock()
 	getTable.Handle(server, r.answer)
+	announceMethod.Handle(server, r.answerAnnouncement)
 	echoMethod.Handle(server, answerEcho)
 	helloMethod.Handle(server, r.answerHello)
 	timedMethod.Handle(server, r.answerTimed)
@@ -40,15 +41,16 @@ func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest
 		defer cancel()
 		_, _ = r.Next(ctx, req.Have) // however the wait ends, the answer is the table as it then is
 	}
-	table, crowd := r.Table(), max(uint32(r.server.Census().Clients), r.crowd.Load())
+	v := r.view.Load()
+	table, crowd := v.table, max(uint32(r.server.Census().Clients), r.crowd.Load())
 	if table.Epoch <= req.Have {
-		return &delta{Epoch: table.Epoch, Crowd: crowd}, nil, nil
+		return &delta{Epoch: table.Epoch, Crowd: crowd, Woken: v.wokenBeyond(int(req.Woken))}, nil, nil
 	}
 	if !table.follows(req.Have, req.CacheID) {
 		return nil, nil, wire.Errorf(wire.Unreachable, "this node serves a copy of the client's file system: mount again to use it")
 	}
 	d := diff(r.recall(req.Have), table)
-	d.Crowd = crowd
+	d.Crowd, d.Woken = crowd, v.wokenBeyond(0)
 	return d, nil, nil
 }
 

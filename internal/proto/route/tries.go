@@ -122,11 +122,11 @@ func (t *tries) age() {
 }
 
 func (t *tries) abandonMoved() {
-	table := t.router.Table()
+	v := t.router.view.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for try := range t.all {
-		if try.age >= try.grace && !table.mayServe(try.shard, try.addr) {
+		if try.age >= try.grace && !v.mayServe(try.shard, try.addr) {
 			try.cancel(errMoved)
 		}
 	}

@@ -72,10 +72,10 @@ func (s *Service) hasAllIssued(r *replica, has volume.State) bool {
 	return r.issued.reachedBy(has) || !RuleOwnerHasAll.Kept()
 }
 
-// CanHandOver reports whether this node's replica would vouch alone if the log ended now, unless its volume is full.
+// CanHandOver reports whether this node's replica would be all that a takeover needs if the log ended now, unless its volume is full.
 func (l *Log) CanHandOver() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	own := l.followers[len(l.followers)-1]
-	return own.peer.local() && !own.refused.Load() && own.acked.Pos >= l.tail.dropped
+	return own.peer.local() && !own.refused.Load() && own.acked.Pos >= l.tail.dropped && l.latest.Consent == withheld
 }

@@ -214,7 +214,7 @@ func (l *Log) issueMark(at ident.Pos, c config.Checkpoint) (number uint64, err e
 			return 0, fmt.Errorf("shard %d cannot checkpoint through %d and trim through %d: it has reached %d and %d",
 				l.id.Shard, c.Through, c.TrimThrough, last.Checkpoint.Through, last.Checkpoint.TrimThrough)
 		}
-		next.Number, next.At = last.Number+1, max(at, last.At)
+		next.Number, next.At, next.Consent = last.Number+1, max(at, last.At), last.Consent
 	}
 	l.replicate(next)
 	return next.Number, nil
@@ -241,15 +241,20 @@ func extended(links []config.Link, from ident.Pos, last config.Link) []config.Li
 	return append(slices.Clone(links), last)
 }
 
-// Stop commits what is in flight and ends the log. Records appended after it is called never commit. It may be repeated.
+// Stop commits what is in flight and ends the log. Records appended after it is called never commit. Once it has
+// succeeded, the dormant successor never starts. It may be repeated.
 func (l *Log) Stop(ctx context.Context) (Tail, error) {
 	l.mu.Lock()
 	if !l.stopping {
 		l.stopping, l.stopAt = true, l.assigned
 	}
+	err := l.withdrawConsent()
 	all := progress{l.stopAt, l.latest.Number}
 	l.mu.Unlock()
-	if err := l.await(ctx, all); err != nil {
+	if err == nil {
+		err = l.await(ctx, all)
+	}
+	if err != nil {
 		return Tail{}, err
 	}
 	l.mu.Lock()

@@ -10,7 +10,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch leftOut piece answer answerBatch room sealRequest sealAnswer fetchRequest fetchAnswer
+//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch leftOut piece answer answerBatch room sealRequest sealAnswer segmentList fetchRequest fetchAnswer
+//msgp:replace consent with:uint8
 //msgp:limit arrays:65536
 
 // Tail is what an owner that has stopped for good tells its successor. It needs no lease promise: the replicas of the
@@ -40,6 +41,8 @@ type mark struct {
 	Skips []ident.Pos
 	// Lost, unless it is zero, is a position that a client saw committed, and that the log has skipped.
 	Lost ident.Pos
+	// Consent says whether the segment's dormant successor may wake.
+	Consent consent
 }
 
 // envelope opens every request.
@@ -200,6 +203,11 @@ type sealAnswer struct {
 	Silences  silences
 	// Unleased is how long ago its last promise ran out.
 	Unleased time.Duration
+}
+
+type segmentList struct {
+	Envelope envelope
+	Segments []config.SegmentID
 }
 
 type fetchRequest struct {

@@ -852,8 +852,8 @@ func (z leftOut) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Number)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
@@ -892,6 +892,7 @@ func (z *mark) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lost")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Consent))
 	return
 }
 
@@ -1002,6 +1003,18 @@ func (z *mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Consent")
+				return
+			}
+			z.Consent = consent(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1024,7 +1037,7 @@ func (z *mark) Msgsize() (s int) {
 	for za0002 := range z.Skips {
 		s += z.Skips[za0002].Msgsize()
 	}
-	s += z.Lost.Msgsize()
+	s += z.Lost.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -2259,6 +2272,90 @@ func (z *sealRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sealRequest) Msgsize() (s int) {
 	s = 1 + z.Envelope.Msgsize() + z.Segment.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *segmentList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Envelope.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Envelope")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+	for za0001 := range z.Segments {
+		o, err = z.Segments[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *segmentList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Envelope.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Envelope")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Segments) >= int(zb0002) {
+			z.Segments = (z.Segments)[:zb0002]
+		} else {
+			z.Segments = make([]config.SegmentID, zb0002)
+		}
+		for za0001 := range z.Segments {
+			bts, err = z.Segments[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *segmentList) Msgsize() (s int) {
+	s = 1 + z.Envelope.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Segments {
+		s += z.Segments[za0001].Msgsize()
+	}
 	return
 }
 

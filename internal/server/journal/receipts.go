@@ -14,7 +14,7 @@ import (
 
 // Receipts is the memory for one volume's receipts. It is zero at first, must be lost with the machine's memory, and must
 // never be put back to an earlier state. One process uses it at a time. A segment for which it has no room gets no receipt.
-type Receipts [2 * ident.MaxShards]receipt
+type Receipts [3 * ident.MaxShards]receipt
 
 // receipt says how much of an open segment one boot has acknowledged. A process may die between any two stores, so epoch,
 // which is zero while the receipt is free, is set last.

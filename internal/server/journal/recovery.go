@@ -67,9 +67,9 @@ type finding struct {
 	waitingFor string
 }
 
-// mustSeal returns the segments that a takeover has to seal, oldest first.
-func mustSeal(c *config.Config, id config.SegmentID) (segments []*config.Segment) {
-	all := c.Shards[id.Shard].Segments
+// mustSeal returns the segments that a takeover has to seal, as far as its answers show, oldest first.
+func mustSeal(c *config.Config, id config.SegmentID, answers map[replicaID]sealReport) (segments []*config.Segment) {
+	all := segmentsInDoubt(&c.Shards[id.Shard], answers)
 	for i := range all {
 		if !all[i].Closed && all[i].Epoch < id.Epoch && (len(segments) == 0 || RuleSealEverySegment.Kept()) {
 			segments = append(segments, &all[i])
@@ -84,7 +84,7 @@ func decide(c *config.Config, id config.SegmentID, answers map[replicaID]sealRep
 	var notBefore clock.Instant
 	var waits []string
 	var mustSkip bool
-	for _, segment := range mustSeal(c, id) {
+	for _, segment := range mustSeal(c, id, answers) {
 		heard, promiseEnds, missing, sure := weighSeal(c, segment, answers)
 		void := f.void
 		if f.void = nil; missing != "" {

@@ -76,7 +76,7 @@ func weighRenewals(c *config.Config, id config.SegmentID, answers map[replicaID]
 	if !level.ReplicatedRenewals.Open(c.Offered) {
 		return lastRenewals{}
 	}
-	for _, segment := range mustSeal(c, id) {
+	for _, segment := range mustSeal(c, id, answers) {
 		heard := 0
 		for _, r := range segment.Replicas {
 			t, answered := answers[replicaID{segment.Epoch, r.Volume}]

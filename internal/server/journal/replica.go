@@ -22,6 +22,7 @@ type replica struct {
 	id       config.SegmentID
 	segment  *config.Segment
 	declared *config.Replica
+	dormant  bool
 
 	receipt   *receipt // nil if it has none
 	sealed    bool
@@ -34,6 +35,8 @@ type replica struct {
 	comparing bool
 	// issued is set if this boot is the segment's owner, and writes no more of it. It is all that it has written.
 	issued *progress
+	// consentedIn is the number of the latest mark, if that lets the segment's successor wake.
+	consentedIn uint64
 
 	lackedRoom bool // its next record has been refused, since the volume was full
 
@@ -60,8 +63,12 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 	var added []*replica
 	writing, inherited := map[ident.Boot]bool{}, false
 	for shard := range c.Shards {
-		for i := range c.Shards[shard].Segments {
-			segment := &c.Shards[shard].Segments[i]
+		segments := c.Shards[shard].Segments
+		if before := c.Shards[shard].Succeeded(); before != nil && before.Replica(s.volume.ID()) != nil {
+			segments = c.Shards[shard].WithDormant()
+		}
+		for i := range segments {
+			segment := &segments[i]
 			declared := segment.Replica(s.volume.ID())
 			if declared == nil {
 				continue
@@ -72,9 +79,9 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 				r = &replica{id: id}
 				added = append(added, r)
 			}
-			r.segment, r.declared = segment, declared
+			r.segment, r.declared, r.dormant = segment, declared, c.Shards[shard].IsDormant(id.Epoch)
 			replicas[id] = r
-			if !segment.Closed {
+			if !segment.Closed && !r.dormant {
 				writing[segment.Owner], inherited = true, inherited || s.restarted(r)
 			}
 		}
@@ -232,6 +239,9 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 	note, err := o.Mark.note()
 	if err != nil {
 		return 0, err
+	}
+	if r.consentedIn = 0; o.Mark.Consent == given {
+		r.consentedIn = o.Mark.Number
 	}
 	return taken, s.volume.SetNote(r.stream(), note)
 }

@@ -122,6 +122,7 @@ func New(o Options) (*Service, error) {
 	heartbeatMethod.Handle(o.Server, s.handleHeartbeat)
 	pieceMethod.Handle(o.Server, s.handlePiece)
 	sealMethod.Handle(o.Server, s.handleSeal)
+	forsakenMethod.Handle(o.Server, s.handleForsaken)
 	fetchMethod.Handle(o.Server, s.handleFetch)
 	inspectMethod.Handle(o.Server, s.handleInspect)
 	extractMethod.Handle(o.Server, s.handleFetch)
@@ -295,8 +296,11 @@ func (s *Service) Stats() Stats {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stats.Replicas, stats.Logs = len(s.replicas), len(s.logs)
+	stats.Logs = len(s.logs)
 	for _, r := range s.replicas {
+		if !r.dormant {
+			stats.Replicas++
+		}
 		if r.fetching {
 			stats.CatchingUp++
 		}

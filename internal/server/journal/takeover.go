@@ -103,7 +103,7 @@ func (s *Service) Continue(ctx context.Context, shard ident.Shard, epoch ident.E
 	if err != nil {
 		return nil, err
 	}
-	open := mustSeal(v.Config, id)
+	open := mustSeal(v.Config, id, nil)
 	follows := len(open) == 1 && from.Segment == config.SegmentID{Shard: shard, Epoch: open[0].Epoch}
 	if !v.Segment(id).Handoff || !follows && config.RuleHandoffFollowsServing.Kept() {
 		return nil, wire.Errorf(wire.NotOwner, "epoch %d of shard %d is not a handoff from epoch %d of shard %d",
@@ -127,7 +127,7 @@ func (s *Service) Waiting(shard ident.Shard) (what string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if v := s.view.Load(); int(shard) < len(v.Shards) {
-		for _, segment := range v.Shards[shard].Segments {
+		for _, segment := range v.Shards[shard].WithDormant() {
 			if text, ok := s.waiting[config.SegmentID{Shard: shard, Epoch: segment.Epoch}]; ok {
 				what = text
 			}
@@ -169,7 +169,7 @@ func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recover
 		if err != nil {
 			return recovery{}, err
 		}
-		for _, segment := range mustSeal(v.Config, id) {
+		for _, segment := range mustSeal(v.Config, id, answers) {
 			for _, r := range segment.Replicas {
 				replica := replicaID{segment.Epoch, r.Volume}
 				if asked[replica] {
@@ -212,7 +212,7 @@ func (s *Service) sealEarlier(ctx context.Context, id config.SegmentID) (recover
 				}
 			}
 			found.renewals = weighRenewals(v.Config, id, answers)
-			return found.recovery, nil
+			return found.recovery, checkConsent(v.Config, id, answers)
 		}
 		s.setWaiting(id, found.waitingFor)
 		select {

@@ -55,7 +55,7 @@ func (s *Service) noteRestarts(c *config.Config) {
 		running[n.Boot] = true
 	}
 	for _, r := range s.replicas {
-		if !r.segment.Closed && !running[s.writer(c, r)] {
+		if !r.segment.Closed && !r.dormant && !running[s.writer(c, r)] {
 			s.becomeWhole(r)
 		}
 	}

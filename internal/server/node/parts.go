@@ -52,6 +52,7 @@ type parts struct {
 	prober  probe.Prober
 
 	unreadable unreadable
+	outage     outageDetector
 	jobs       jobReports
 
 	// Only Report uses these.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -76,12 +77,29 @@ func (p *plan) narrow(segment config.Segment) bool {
 	return zoneCount(holders, (*node).alive) < fullZones
 }
 
-// Served reports, for each shard, whether the owner of its newest segment serves it.
+// RuleServedNeedsLease keeps a flush from taking the word of an owner whose dormant successor has woken.
+var RuleServedNeedsLease = rule.Declare("only an owner with a lease can say that its shard is flushed")
+
+// WithWoken returns c as it will be once it lists the dormant successors that serve. That is only to be looked at.
+func WithWoken(c *config.Config, view View) *config.Config {
+	c = c.Clone()
+	for _, report := range view.Alive {
+		for _, s := range report.Shards {
+			if s.Serving && int(s.Shard) < len(c.Shards) && c.Shards[s.Shard].IsDormant(s.Epoch) {
+				c.ApplyShardReport(config.ShardReport{Shard: s.Shard, Epoch: s.Epoch, Needed: s.Needed})
+			}
+		}
+	}
+	return c
+}
+
+// Served reports, for each shard, whether the owner of its newest segment serves it under a lease.
 func Served(c *config.Config, view View) []bool {
 	p := newPlan(c, view)
 	served := make([]bool, len(c.Shards))
 	for shard := range p.eachShard {
-		served[shard] = p.serves(shard, p.Shards[shard].Newest())
+		newest := p.Shards[shard].Newest()
+		served[shard] = p.serves(shard, newest) && (!p.status(shard, newest).Lapsed || !RuleServedNeedsLease.Kept())
 	}
 	return served
 }

@@ -59,6 +59,8 @@ type Options struct {
 	RunJob treejob.Runner
 	// ReadConfig reads the configuration from the bucket.
 	ReadConfig func(context.Context) (*config.Config, error)
+	// BucketFails, if set, reports whether a new configuration could probably not be stored now.
+	BucketFails func() bool
 }
 
 // Host runs the owners of one node.
@@ -107,6 +109,8 @@ type assignment struct {
 	settled chan struct{}
 	owner   *owner
 	err     error
+	// begun is set once a takeover has committed its start record.
+	begun atomic.Bool
 	// readable is closed if a takeover lets earlyReads in before that; reader is set before.
 	readable chan struct{}
 	reader   *owner
@@ -137,36 +141,37 @@ func NewHost(options Options) *Host {
 	h.serveClients()
 	h.serveSnapshots()
 	h.servePeers()
+	startStandby(h)
 	return h
 }
 
 // Configure starts the segments that a configuration gives this node, and ends those that it takes away.
 // Configurations come in order of epoch, and not concurrently.
 func (h *Host) Configure(cfg *config.Config) {
-	h.config.Store(cfg)
 	h.namesInDoubt.Store(cfg.NamesInDoubt())
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.config.Store(cfg)
 	if h.ctx.Err() != nil {
 		return
 	}
 	for i := range cfg.Shards {
 		id, segments := ident.Shard(i), cfg.Shards[i].Segments
 		if o := h.serving[id].Load(); o != nil {
-			if mayServe(segments, o.epoch) {
+			if mayServe(cfg.Shards[i].Including(o.epoch), o.epoch) {
 				o.configure(cfg)
 			} else {
 				o.cancel(errSuperseded)
 			}
 		}
-		if s := h.assignments[id]; s != nil && !mayServe(segments, s.epoch) {
+		if s := h.assignments[id]; s != nil && !mayServe(cfg.Shards[i].Including(s.epoch), s.epoch) {
 			s.cancel(errSuperseded)
 			delete(h.assignments, id)
 		}
 		last := len(segments) - 1
 		if last >= 0 && segments[last].Owner == h.Self && !segments[last].Closed &&
 			(h.assignments[id] == nil || h.assignments[id].epoch < segments[last].Epoch) {
-			h.assignments[id] = h.claim(cfg, id)
+			h.assignments[id] = h.claim(cfg, id, segments[last].Epoch)
 		}
 	}
 }
@@ -180,10 +185,10 @@ func mayServe(segments []config.Segment, epoch ident.Epoch) bool {
 	return i == len(segments)-1 || i == len(segments)-2 && segments[i+1].Handoff
 }
 
-// claim starts to take up the shard's newest segment.
-func (h *Host) claim(cfg *config.Config, id ident.Shard) *assignment {
+// claim starts to take up the shard's segment of an epoch, which is the newest or the dormant one.
+func (h *Host) claim(cfg *config.Config, id ident.Shard, epoch ident.Epoch) *assignment {
 	segments := cfg.Shards[id].Segments
-	segment := segments[len(segments)-1]
+	segment := cmp.Or(cfg.Shards[id].Segment(epoch), cfg.Shards[id].Dormant())
 	o := h.newOwner(id, segment.Epoch)
 	s := &assignment{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{}), readable: make(chan struct{})}
 	again := segment.Epoch <= h.claimedIn[id]

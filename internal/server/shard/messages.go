@@ -12,8 +12,8 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
-//msgp:vartuple handoffRequest previewReply copyReply runRequest transferReply recordAge prefetchRequest prefetchBudget coldRead
 //msgp:vartuple excerptsReply excerpt
+//msgp:vartuple handoffRequest previewReply copyReply runRequest workingSetPage transferReply recordAge prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
 // excerptsReply says where in the log the bytes of a range are. What no excerpt covers is zeros.
@@ -105,6 +105,12 @@ type runRequest struct {
 	Shard          ident.Shard
 	Run            chunk.Object
 	Offset, Length int64
+}
+
+// workingSetPage names a page as tier.ExportWorkingSet does. A reply has one as its payload, and names the next.
+type workingSetPage struct {
+	Shard ident.Shard
+	First int
 }
 
 // transferReply has as its payload the exported store, of StoreBytes, and then the exported leases.

@@ -79,10 +79,12 @@ func (h *Host) Stop(ctx context.Context) (map[ident.Shard]config.Checkpoint, err
 		if o.life.successorAddr() != "" {
 			return nil
 		}
+		if _, err := o.log.Stop(ctx); err != nil {
+			return err
+		}
 		mu.Lock()
 		final[o.id] = o.log.LastCheckpoint()
 		mu.Unlock()
-		o.log.Close()
 		return clock.Sleep(ctx, clock.LeaseTerm)
 	})
 	return final, err

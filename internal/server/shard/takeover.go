@@ -49,6 +49,7 @@ func (o takeover) run() error {
 // duringOverlap loads the state, and lets reads in if it can tell which keys the last owner may still hide.
 func (o takeover) duringOverlap(log *journal.Log, overlap journal.Overlap) error {
 	o.log = log
+	o.assignment.begun.Store(true)
 	// The keys of a record are known only if it is replayed.
 	readable := overlap.Visible != 0 && overlap.Visible >= log.LastCheckpoint().Through && !log.MustSkip()
 	if !readable {

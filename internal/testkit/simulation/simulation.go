@@ -142,6 +142,11 @@ func (r *run) play(random *rand.Rand) error {
 			return err
 		}
 	}
+	if own := ident.SeededRandom(^r.shape.load.Seed << 40); oneIn(own, 4) {
+		if err := r.outageStorm(own); err != nil {
+			return err
+		}
+	}
 	r.note("the faults are over")
 	time.Sleep(shortestLoad - r.load.Now())
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)

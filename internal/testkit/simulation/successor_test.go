@@ -1,0 +1,114 @@
+package simulation_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/server/planner"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simulation"
+)
+
+func TestFailoverDoesNotWaitForTheBucket(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(w world, owner simcluster.Target) (undo func()){
+		"a process is killed": func(w world, owner simcluster.Target) func() {
+			w.Crash(owner, true)()
+			time.AfterFunc(2*time.Second, func() { w.Start(owner) })
+			return func() {}
+		},
+		"a zone is cut off": func(w world, _ simcluster.Target) func() {
+			w.Cut("zone-b")
+			return func() { w.Heal("zone-b") }
+		},
+		"a node is paused for a while": func(w world, owner simcluster.Target) func() {
+			w.Pause(owner)
+			time.AfterFunc(3*time.Second, func() { w.Resume(owner) })
+			return func() {}
+		},
+		"a node is killed, and later all power is cut": func(w world, owner simcluster.Target) func() {
+			w.Kill(owner)
+			return func() {
+				w.Kill(simcluster.AllNodes)
+				w.HealBucket(simcluster.AllNodes)
+				w.Start(simcluster.AllNodes)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 24, RunBytes: 4 << 10}, func(w world) {
+				writer, owner := w.client("writer"), simcluster.Target(w.owner(ident.Root))
+				var dirs []ident.Ino
+				for i := range 60 {
+					dirs = append(dirs, w.create(writer, ident.Root, fmt.Sprint("shot", i), syscall.S_IFDIR))
+				}
+				w.must(w.Admin().Flush(w.ctx, nil)) // Only the owners' caches and the bucket have the folders now.
+				w.CutBucket(simcluster.AllNodes)
+				time.Sleep(simulation.OutageNoticed)
+				undo, began := strike(w, owner), time.Now()
+				var files []*file
+				for _, dir := range dirs {
+					files = append(files, w.newFile(writer, dir, "frame", 1000))
+				}
+				if took := time.Since(began); took > 5*time.Second {
+					t.Errorf("making a file in each folder took %v", took)
+				}
+				check := func(name string) {
+					reader := w.client(name)
+					for _, f := range files {
+						w.must(f.check(w.ctx, reader))
+					}
+				}
+				check("reader")
+				time.Sleep(5 * time.Second)
+
+				undo()
+				w.HealBucket(simcluster.AllNodes)
+				w.must(w.AwaitSettled(w.ctx))
+				check("later-reader")
+				w.restore()
+				check("auditor")
+			})
+		})
+	}
+}
+
+// The old owner has nothing to flush, and no way to learn that it has been replaced.
+func TestAFlushDoesNotPassOverAWokenSuccessor(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
+	play := func() (violation error) {
+		inWorld(t, simcluster.Options{Seed: 1, Nodes: 9, Shards: 1}, func(w world) {
+			writer, owner, operator := w.client("writer"), w.owner(ident.Root), w.Admin()
+			f := w.newFile(writer, ident.Root, "f", 100)
+			w.must(operator.Flush(w.ctx, nil))
+			w.CutBucket(simcluster.AllNodes)
+			time.Sleep(simulation.OutageNoticed)
+			side, c := []string{"writer"}, w.config()
+			for _, replica := range c.Shards[0].Dormant().Replicas {
+				side = append(side, string(c.NodeByBoot(replica.Boot).Name))
+			}
+			w.Net.Partition([]string{owner}, side)
+			w.must(f.append(w.ctx, writer, 100))
+			ctx, cancel := context.WithTimeout(w.ctx, 20*time.Second)
+			defer cancel()
+			if operator.Flush(ctx, nil) == nil {
+				violation = errors.New("a flush has succeeded, though no node could store the last write")
+			}
+		})
+		return violation
+	}
+	if violation := play(); violation != nil {
+		t.Fatal(violation)
+	}
+	defer planner.RuleServedNeedsLease.Omit()()
+	if play() == nil {
+		t.Errorf("nothing went wrong without the rule that %s", planner.RuleServedNeedsLease.Name())
+	}
+}
