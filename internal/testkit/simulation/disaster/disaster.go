@@ -48,6 +48,9 @@ const (
 	// FirstWithPublishers is the least seed in which files are also replaced by renames, and held open. It has no errands.
 	FirstWithPublishers = 5_000_000
 
+	// FirstWithOutages is the least seed whose disasters come while dormant successors serve, unknown to the bucket.
+	FirstWithOutages = 9_000_000
+
 	disasters = 2
 	// Of the seeds with errands, at least one in restoreEvery has its disasters in a tree that a restore has made.
 	restoreEvery = 5
@@ -218,7 +221,9 @@ func (r *run) disaster() error {
 	if len(r.publishers) > 0 && oneIn(r.random, 6) {
 		time.Sleep(untilPurged)
 	}
-	r.carryOn()
+	if r.carryOn(); r.options.Seed >= FirstWithOutages {
+		r.failInAnOutage()
+	}
 	victims := r.pickVictims()
 	r.note("destroying %v", victims)
 	var waits []func()
@@ -230,6 +235,10 @@ func (r *run) disaster() error {
 	for i, wait := range waits {
 		wait()
 		r.Wipe(simcluster.Target(victims[i]))
+	}
+	if r.options.Seed >= FirstWithOutages {
+		r.Heal(simcluster.AllNodes)
+		r.HealBucket(simcluster.AllNodes)
 	}
 	files, _, err := workers.stop()
 	if err != nil {
@@ -271,7 +280,11 @@ func (r *run) journaled(victims []ident.NodeName, struck time.Time) (map[ident.S
 	}
 	journaled := map[ident.Shard]time.Time{}
 	for i, shard := range c.Shards {
-		if !slices.ContainsFunc(shard.Segments, func(s config.Segment) bool { return !slices.ContainsFunc(s.Replicas, sound) }) {
+		segments := shard.Segments
+		if r.options.Seed >= FirstWithOutages {
+			segments = shard.WithDormant()
+		}
+		if !slices.ContainsFunc(segments, func(s config.Segment) bool { return !slices.ContainsFunc(s.Replicas, sound) }) {
 			journaled[ident.Shard(i)] = struck.Add(-time.Second)
 		}
 	}
@@ -310,6 +323,17 @@ func (r *run) carryOn() {
 		}
 		cancel()
 	}
+}
+
+// failInAnOutage leaves every node without the bucket, and one cut off from the rest too.
+func (r *run) failInAnOutage() {
+	r.CutBucket(simcluster.AllNodes)
+	time.Sleep(2 * watermark.Every)
+	name := pick(r.random, r.Names(simcluster.AllNodes)...)
+	r.note("the bucket is down, and %s is cut off", name)
+	r.cutOff = append(r.cutOff, name)
+	r.Cut(simcluster.Target(name))
+	time.Sleep(between(r.random, 2*time.Second, 8*time.Second))
 }
 
 // pickVictims returns nodes of at least two zones.

@@ -45,6 +45,7 @@ func TestSeeds(t *testing.T) {
 	simulateSeeds(t, 1, plain)
 	simulateSeeds(t, disaster.FirstWithErrands, disaster.FirstWithErrands+withErrands-1)
 	simulateSeeds(t, disaster.FirstWithPublishers, disaster.FirstWithPublishers+withErrands-1)
+	simulateSeeds(t, disaster.FirstWithOutages, disaster.FirstWithOutages+withErrands-1)
 }
 
 func simulateSeeds(t *testing.T, first, last uint64) {
