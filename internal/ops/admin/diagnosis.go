@@ -243,7 +243,7 @@ func (s *sight) standstill() string {
 	}
 	for i, n := range s.Nodes {
 		if trouble := s.nodes[i].Reply.BucketTrouble; s.nodes[i].Answered && trouble != "" && !n.CutOff && n.Fault != config.NoBucket && !s.aloneCannotStore(i) {
-			return fmt.Sprintf("failover and scaling wait for the bucket, of which node %s says: %s", n.Name, trouble)
+			return fmt.Sprintf("joins, drains and flushes wait for the bucket, of which node %s says: %s", n.Name, trouble)
 		}
 	}
 	return ""

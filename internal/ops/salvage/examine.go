@@ -312,10 +312,16 @@ func (s *state) dirtyChunks() (all []namespace.DirtyChunk, _ error) {
 	return all, nil
 }
 
+// certainThrough returns the position up to which the records that are kept are surely those that clients were told of. A
+// takeover that has left no trace may have given the later positions to other changes.
+func (s *state) certainThrough() ident.Pos {
+	known := s.series.Committed
+	return min(s.last, max(s.start.Through, s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos)))
+}
+
 // wholeThrough returns the position up to which every change is kept.
 func (s *state) wholeThrough() (ident.Pos, error) {
-	known := s.series.Committed
-	whole := min(s.last, max(s.start.Through, s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos)))
+	whole := s.certainThrough()
 	if !RuleBoundByLoss.Kept() {
 		return whole, nil
 	}

@@ -29,7 +29,7 @@ const (
 
 // rebuild stores a checkpoint that needs no journal. It deletes no object that this outdates.
 func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpoint, err error) {
-	shard, kept := &s.config.Shards[s.id], s.last
+	shard, kept := &s.config.Shards[s.id], s.certainThrough()
 	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
 	s.last += ident.Pos(uint32(s.epoch) * 0x9e3779b1) // far from a salvage in a run that a restore has undone, which had another epoch
 	if report.marks, err = s.dropUnstoredMarks(); err != nil {

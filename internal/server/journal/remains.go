@@ -65,7 +65,6 @@ type Remains struct {
 	shard    ident.Shard
 	links    []config.Link                  // the log's way through its segments
 	untraced ident.Epoch                    // the first segment after those that may have started without leaving a trace
-	unheard  ident.Epoch                    // the same for a dormant one, which no handoff can have followed
 	holders  map[ident.Epoch][]*config.Node // of each segment
 }
 
@@ -77,6 +76,7 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 	r := &Remains{client: client, config: c, shard: shard, Certain: math.MaxUint64, holders: map[ident.Epoch][]*config.Node{}}
 	var closed, open []config.Link
 	var committed ident.Pos // in the last of open
+	var consented bool      // by its owner, to a successor
 	for _, segment := range c.Shards[shard].WithDormant() {
 		dormant := c.Shards[shard].IsDormant(segment.Epoch)
 		if dormant && !RuleSalvageReadsSuccessor.Kept() {
@@ -92,9 +92,8 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 			closed = append(closed, config.Link{Epoch: segment.Epoch, End: segment.End})
 		case started:
 			open, committed = extended(next.earlier, next.from, config.Link{Epoch: segment.Epoch, End: next.last}), next.from
-			r.Certain, r.untraced, r.unheard = math.MaxUint64, 0, 0
-		case len(open) > 0 && dormant && len(heard) == 0:
-			r.Certain, r.unheard = committed, segment.Epoch
+			r.Certain, r.untraced, consented = math.MaxUint64, 0, latestConsent(heard) != withheld
+		case dormant && !consented:
 		case len(open) > 0 && !segment.Handoff && len(segment.Replicas)-len(heard) >= config.CommitZones:
 			// This takeover may have started and left no trace, and given other records the positions after the committed ones.
 			r.Certain, r.untraced = committed, cmp.Or(r.untraced, segment.Epoch)
@@ -120,7 +119,7 @@ func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed id
 
 // Follow leaves out the records that may be at odds with a checkpoint that the owner of an epoch has written.
 func (r *Remains) Follow(epoch ident.Epoch) {
-	if r.untraced != 0 && epoch >= r.untraced || r.unheard != 0 && epoch == r.unheard {
+	if r.untraced != 0 && epoch >= r.untraced {
 		r.links = slices.DeleteFunc(r.links, func(link config.Link) bool { return link.End > r.Certain })
 	}
 }

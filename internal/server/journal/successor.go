@@ -84,10 +84,18 @@ func (l *Log) withdrawConsent() error {
 
 // consentIn returns that of the latest mark which the seals of a segment show.
 func consentIn(segment *config.Segment, answers map[replicaID]sealReport) consent {
-	var latest mark
+	var heard []sealReport
 	for _, r := range segment.Replicas {
-		if m := answers[replicaID{segment.Epoch, r.Volume}].Mark; m != nil && m.Number > latest.Number {
-			latest = *m
+		heard = append(heard, answers[replicaID{segment.Epoch, r.Volume}])
+	}
+	return latestConsent(heard)
+}
+
+func latestConsent(heard []sealReport) consent {
+	var latest mark
+	for _, t := range heard {
+		if t.Mark != nil && t.Mark.Number > latest.Number {
+			latest = *t.Mark
 		}
 	}
 	return latest.Consent
