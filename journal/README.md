@@ -39,7 +39,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [An owner that outlives both of its other replicas](living-owner.md)
 - [Reading during a takeover](early-reads.md)
 - [A dead worker's silence outlasts its shard's owner](carried-silence.md)
-- [Failover without the bucket: a model](dormant-successors.md)
+- [Failover without the bucket](dormant-successors.md)
 - [The write path](write-path.md)
 - [Bounded queues](bounded-queues.md)
 - [Placing frames where commits are quick](placing-frames.md)

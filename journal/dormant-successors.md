@@ -1,29 +1,65 @@
-# Failover without the bucket: a model
+# Failover without the bucket
 
-**This is not built.** A takeover needs an epoch, which is a conditional PUT, so a node that fails in an outage of the bucket stalls its shards until the outage ends.
+## The problem
+A takeover needs an epoch, which is a conditional PUT. So a node that failed during an outage of the bucket stalled its shards until the outage ended, though three zones ran and the journals had room.
+A tester, a model, stopped the store for 35 s and killed one of six nodes after 5 s of that. The longest calls took 27.6, 30.5 and 31.0 s.
+
+## The options
+
+| design | verdict |
+| --- | --- |
+| The nodes agree on epochs among themselves, and store them later. | Not built. Routing and salvage would need no change. But a late PUT, a joiner or `shoal node lost` can fork the configuration, and one wrong rule for forks gives every shard two owners. |
+| Each segment has a dormant successor, which may wake at any time. | Checked in a first model, and not built. It cannot live beside [an owner that vouches alone](living-owner.md), and it adds a seal to every handoff. |
+| **The same, but it may wake only with the owner's consent.** | Chosen. Nothing changes while the bucket works. |
+| It may also wake without consent, if witnesses in other zones agree. | Not built. It would close the gap that is described last. |
+
+The first model held in all 75.7 million states, but it had no replica that vouches alone. Here is what it missed. An owner is cut off from its two replicas, which have also lost the bucket.
+They wake the successor and acknowledge a write. The owner's side has the bucket, takes the two for dead, and goes on from the owner's own replica. The write is lost.
+To be safe, that side would always have to hear from one of the two, so an owner that outlives both would stall again.
 
 ## The design
-Each segment is declared with a dormant successor, which has the next epoch, the same replicas, and an owner in another zone. That owner may begin an ordinary takeover at any time, without a new configuration.
+**The successor's epoch is the one that records that its predecessor has started.** The first plan had epochs come in pairs, which would have changed every place that counts them. This way it is an ordinary epoch that the shard does not otherwise use.
 
-## The model
-It has one shard on three replicas, with a serving segment, one later takeover or handoff, and a dormant successor of each. Any step may be put off for ever, and a replica may never hear that a segment is closed.
-It demands that the newest segment to have started, and a clean stop, have every acknowledged write. With one write and one restart of a replica, that held in all 75.7 million states. A search with two writes did not finish.
+**Its replicas are the two that are not the owner's.** Either one can then vouch for it alone.
 
-Each of these rules was left out in turn, and the model then lost an acknowledged write.
+**Consent is a field of the owner's marks.** It is withheld, changing or given, and a mark that says changing is committed between the other two.
+The successor starts only if its seals show given. A later takeover passes it over only if its seals show withheld. Both sets of seals have every committed mark, so the two cannot both happen.
+A handoff and a clean stop first commit a mark that withdraws the consent.
+
+**The configuration lists the successor only once it has woken.** Until then the planner's counts, drains and repairs do not see it, and afterwards it is an ordinary segment.
+
+**Metadata is copied when the outage begins.** The first plan kept all of a shard's runs on its successor's disk, about 1 TB for five billion files. Now the successor fetches what the owner has in memory, and its newest runs. Anything else was cold, and waits for the bucket as other cold reads do.
+
+**Routing needs no new table.** A successor tells every node that it has started, and they add that to their answers for the present table. Naming it in the table as a second address was passed over:
+with a silent owner, each client would have waited out a dial of 3 s for each shard.
+
+## The checks
+`journal.NoOrderOfStepsPassesOverAWokenSuccessor` is a second model, which calls the product's own decisions. It has 45,602 states with five marks, and also held once in all 2,397,024 with ten.
+It leaves out records and leases, since those follow the rules of any takeover. Each rule below has a schedule that fails without it, and the model fails without any of the first four.
 
 | rule | without it |
 | --- | --- |
-| A handoff seals the dormant segment first. | The dormant owner has taken a write. The idle old owner stops in good order all the same, and its successor goes on without that write. |
-| The handoff fails if any of those seals shows a start record. | The same happens, with the seals coming after the write. |
-| A clean stop does both too. | The configuration keeps only the old owner's checkpoint, and the dormant owner then wakes and takes a write. |
-| A dormant owner seals every unclosed segment, and not only its own predecessor. | That predecessor never started, and the owner before it goes on committing. |
-| A restart seals a dormant segment, as it does any other. | A replica forgets its seal, and helps the dormant owner to start after a stop. |
+| The successor starts only if its seals show the consent. | It wakes on an old mark, after the owner has withdrawn and gone on alone. |
+| A takeover seals the successor unless the consent is withheld. | The old owner's replica vouches for a log that has gone on elsewhere. |
+| A mark is committed between withheld and given. | Only the owner's own replica hears it withdraw, and then vouches alone. |
+| A handoff or a stop withdraws the consent. | An idle owner stops in good order after its successor has taken a write. |
+| A later owner's report lists the successor if it needs it. | The replicas delete records that the log still runs through. |
+| A salvage reads the successor. | It gives up records that a disk still has. |
+| `shoal flush` believes only an owner that has a lease. | The old owner has nothing to flush, and says so. |
 
-The rule for a clean stop was missing from the design. The last rule means that a node's restart uses up its place in every dormant segment, so a second failure in one outage still waits.
+One seed in four now fails nodes in an outage, and has more faults strike while the bucket comes back. The disasters from seed 9,000,000 on destroy disks while successors serve. Those found [J26](bugs/J26-a-salvage-trusts-reused-positions.md).
+
+## What it gave
+The tester's case ran again on four cores, with six nodes, 1,024 shards and a store that answers in 50 to 200 ms.
+
+| fault, 5 s into the outage | longest call before | now |
+| --- | --- | --- |
+| A process is killed, and started again 2 s later. | 27.6 to 31.0 s | 2.9 s |
+| A zone vanishes. | 30.6 s | 3.0 s |
 
 ## What it leaves out
-It has no leases, early reads, void segments, lost or old disks, or changes of replicas. Nor does it cover what is most of the work:
-
-- Clients and peers must find an owner that no configuration names as serving.
-- The successor needs the shard's runs on its own disk, since it cannot read them from the bucket.
-- Epochs must come in pairs, since objects are named and swept by epoch.
+- **A failure before the owner has noticed the outage,** which takes up to 3.5 s. That includes one event which takes a zone and the bucket together. Consent that is always given would cover it, if witnesses could tell a living owner that its successor never woke.
+  Those would have to be asked by every takeover and handoff, and be replaced when they restart.
+- **A second failure in the same outage.** A successor has two replicas and no successor of its own. A node that restarts cannot join without the bucket.
+- **An owner that has consented cannot vouch alone,** until 3 s after the bucket is back.
+- **Mounts of 0.3.0** do not hear of woken successors, and wait as before.

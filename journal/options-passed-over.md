@@ -7,7 +7,7 @@ gave a schedule that loses a write or reads a stale one.
 
 | decision | chosen | passed over | why |
 | --- | --- | --- | --- |
-| where the configuration lives | one object in the bucket, by conditional PUT | embedded etcd | A second membership to resize between 6 and 60 nodes, with its own old-disk problem, and leases that stretch on each election, which is just when a zone has been lost. The price of our choice: failover and scaling wait while the bucket is down. |
+| where the configuration lives | one object in the bucket, by conditional PUT | embedded etcd | A second membership to resize between 6 and 60 nodes, with its own old-disk problem, and leases that stretch on each election, which is just when a zone has been lost. The price of our choice: scaling waits while the bucket is down, and failover then needs [dormant successors](dormant-successors.md). |
 | where an owner's lease comes from | the journal replicas that it writes to | a central heartbeat | An owner cut off from its replicas but still heard would keep its shards for ever. |
 | a disk that may be old | a restarted replica never vouches for the end of the log | a high-water mark recorded in the configuration | The model lost a write to a snapshot newer than the mark. |
 | keeping cached data fresh | chunk names that never change their bytes | a lease on every cached block | One republish would send an invalidation to every cache node, and a sleeping node would miss it. |
