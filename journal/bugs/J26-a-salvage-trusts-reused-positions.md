@@ -1,14 +1,17 @@
-# A salvage took reused positions for kept writes
+# A salvage kept records whose positions a lost takeover had reused
 
 **Found by** the simulator of disasters, in seed 9,000,015.
 
-**How it showed.** An owner was cut off with records that only it had. Its successor gave the same positions to other changes, and then both of the successor's disks were lost. After the salvage, a client published by rename a file that lacked its last write.
+**How it showed.** An owner was cut off with a create that only it had. The client repeated that at the successor, which gave the file another number, and wrote the file. Then both of the successor's disks were lost.
+After the salvage the name stood for the first, empty file, and the client's rename published it. A lost file's number could also come to stand for another file.
 
-**Cause.** The salvage kept the old owner's records, and noted as lost only the positions after them. The client's write had a position among them. The time that the salvage gave did allow for this.
-Any takeover that is lost without a trace can do the same, but until there were dormant successors that needed both losses within about a second of it.
+**Cause.** The salvage kept the old owner's uncertain records, and allowed for them only in the time that it gave. Any takeover that is lost without a trace can do the same, but until there were dormant successors that needed both losses within about a second of it.
 
-**Fix.** The positions that are noted as lost begin after the last record that is certain. A rename that relies on a later one gets EIO, even if the file happens to be whole.
+**Fix.** The salvage gives up the uncertain records, if it knows to within seconds how far the segment was committed. An owner that has consented to its successor notes that in a mark every 5 s, since the bucket takes no watermarks then.
+The first try only noted their positions as lost, so that a rename which relied on one would be refused. That missed this seed, whose rename named another inode.
 
-**Test.** `disaster.ARenameDoesNotRelyOnAReusedPosition` runs that seed.
+**Test.** `fsck.TestASalvageGivesNoLostFilesNumberToAnother`, which also fails without the rule.
 
-**Left open.** This is reasoned, and has not been seen. The uncertain records are still kept, since they may be all that is left of acknowledged writes. If one of them makes a file, a client that outlives the salvage may know its number as another file's.
+**Cost.** In that case a salvage may give up the last few seconds of acknowledged changes, for which it never vouched.
+
+**Still open.** In the case of [J25](J25-a-salvages-time-is-far-too-early.md) the uncertain records reach back to the last checkpoint, so they are kept, and only their positions are noted as lost.

@@ -61,6 +61,9 @@ type state struct {
 	records int // that have been replayed
 }
 
+// RuleDropUncertain keeps a position from standing for two changes.
+var RuleDropUncertain = rule.Declare("a salvage gives up the last records that a lost takeover may have replaced")
+
 // load reads a shard's newest usable checkpoint, and the records that follow it without a gap. If damage is set, it
 // gives up every checkpoint for that reason.
 func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, damage error) (s *state, err error) {
@@ -81,9 +84,16 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 		return nil, err
 	}
 	s.view, s.last = namespace.View{Map: s.store.Waiting(ctx)}, s.start.Through
+	// An uncertain record may make a file under a number by which a client knows another.
+	end, recent := s.certainEnd()
+	if !recent || !RuleDropUncertain.Kept() {
+		end = math.MaxUint64
+	}
 	for {
-		s.last = s.remains.PastSkips(s.last)
-		records, err := s.remains.Read(ctx, s.last+1, math.MaxUint64, true)
+		if s.last = s.remains.PastSkips(s.last); s.last >= end {
+			return s, nil
+		}
+		records, err := s.remains.Read(ctx, s.last+1, end, true)
 		if err != nil || len(records) == 0 {
 			return s, err
 		}
@@ -315,8 +325,13 @@ func (s *state) dirtyChunks() (all []namespace.DirtyChunk, _ error) {
 // certainThrough returns the position up to which the records that are kept are surely those that clients were told of. A
 // takeover that has left no trace may have given the later positions to other changes.
 func (s *state) certainThrough() ident.Pos {
+	end, _ := s.certainEnd()
+	return min(s.last, max(s.start.Through, end))
+}
+
+func (s *state) certainEnd() (_ ident.Pos, recent bool) {
 	known := s.series.Committed
-	return min(s.last, max(s.start.Through, s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos)))
+	return s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos)
 }
 
 // wholeThrough returns the position up to which every change is kept.

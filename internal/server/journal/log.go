@@ -52,6 +52,8 @@ type Log struct {
 	stopping      bool
 	stopAt        ident.Pos
 	err           error // why it has ended
+
+	renewConsentAt clock.Instant
 }
 
 type waiter struct {

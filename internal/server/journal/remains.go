@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -39,12 +40,12 @@ func (s *Service) handleInspect(ctx context.Context, _ creds.Identity, req *seal
 		return nil, nil, err
 	}
 	_, durable := s.volume.State(volume.StreamID(req.Segment))
-	answer := &sealAnswer{Last: durable.Last, Committed: durable.Floor}
+	answer := &sealAnswer{Last: durable.Last, Committed: durable.Floor, Forgetful: true}
 	answer.Mark, _ = markOf(durable.Note) // the records count without it
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r := s.replicas[req.Segment]; r != nil {
-		answer.Committed = max(answer.Committed, r.committed)
+		answer.Committed, answer.Forgetful = max(answer.Committed, r.committed), s.restarted(r)
 	}
 	return answer, nil, nil
 }
@@ -65,6 +66,7 @@ type Remains struct {
 	shard    ident.Shard
 	links    []config.Link                  // the log's way through its segments
 	untraced ident.Epoch                    // the first segment after those that may have started without leaving a trace
+	recalled bool                           // the volumes know to within seconds how far the last of the links was committed
 	holders  map[ident.Epoch][]*config.Node // of each segment
 }
 
@@ -93,6 +95,7 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 		case started:
 			open, committed = extended(next.earlier, next.from, config.Link{Epoch: segment.Epoch, End: next.last}), next.from
 			r.Certain, r.untraced, consented = math.MaxUint64, 0, latestConsent(heard) != withheld
+			r.recalled = consented || level.OnlyNewPeers.Open(c.Level) && slices.ContainsFunc(heard, func(t sealReport) bool { return !t.Forgetful })
 		case dormant && !consented:
 		case len(open) > 0 && !segment.Handoff && len(segment.Replicas)-len(heard) >= config.CommitZones:
 			// This takeover may have started and left no trace, and given other records the positions after the committed ones.
@@ -108,13 +111,14 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 }
 
 // CertainGiven is Certain, given that an owner is known to have committed its segment through a position. No takeover
-// replaces those records, but a volume that has restarted has forgotten which they are.
-func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed ident.Pos) ident.Pos {
+// replaces those records, but a volume that has restarted has forgotten which they are. If recent is set, any later record
+// is from the segment's last seconds.
+func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed ident.Pos) (certain ident.Pos, recent bool) {
 	if len(r.links) > 0 && r.links[len(r.links)-1].Epoch == epoch && slices.ContainsFunc(r.config.Shards[r.shard].Segments,
 		func(s config.Segment) bool { return s.Epoch == epoch && s.Owner == owner }) {
-		return max(r.Certain, committed)
+		return max(r.Certain, committed), true
 	}
-	return r.Certain
+	return r.Certain, r.recalled
 }
 
 // Follow leaves out the records that may be at odds with a checkpoint that the owner of an epoch has written.

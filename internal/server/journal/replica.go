@@ -35,8 +35,9 @@ type replica struct {
 	comparing bool
 	// issued is set if this boot is the segment's owner, and writes no more of it. It is all that it has written.
 	issued *progress
-	// consentedIn is the number of the latest mark, if that lets the segment's successor wake.
-	consentedIn uint64
+	// These are as in Standby. consentedIn is zero unless the latest mark lets the segment's successor wake.
+	consentedIn  uint64
+	checkpointed ident.Pos
 
 	lackedRoom bool // its next record has been refused, since the volume was full
 
@@ -240,9 +241,7 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 	if err != nil {
 		return 0, err
 	}
-	if r.consentedIn = 0; o.Mark.Consent == given {
-		r.consentedIn = o.Mark.Number
-	}
+	r.noteConsent(o.Mark)
 	return taken, s.volume.SetNote(r.stream(), note)
 }
 

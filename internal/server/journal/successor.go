@@ -33,6 +33,8 @@ const (
 // have replaced it, and the last lease has nearly run out.
 const forsakenAfter = clock.LeaseTerm - 750*time.Millisecond
 
+const renewConsentEvery = 5 * time.Second
+
 var forsakenMethod = wire.Method[segmentList, segmentList]{ID: 504, Name: "journal.Forsaken", Lane: wire.Control, Role: creds.Node}
 
 // SteerConsent takes each log a step towards giving its consent, or towards withholding it. It reports whether all have arrived.
@@ -44,7 +46,9 @@ func (s *Service) SteerConsent(give bool) (arrived bool) {
 		if segment := v.Config.Segment(l.id); give && segment != nil && segment.Successor.Epoch != 0 {
 			goal = given
 		}
-		arrived = l.stepTowards(goal) && arrived
+		if arrived = l.stepTowards(goal) && arrived; goal == given {
+			l.renewConsent(s.clock.Now())
+		}
 	}
 	return arrived
 }
@@ -63,10 +67,20 @@ func (l *Log) stepTowards(goal consent) (arrived bool) {
 	return l.latest.Consent == goal
 }
 
-// markConsent begins to replicate a mark that differs from the latest only in that. The caller holds mu.
+// renewConsent marks now and then how far the log is committed, since the bucket takes no watermarks for a salvage meanwhile.
+func (l *Log) renewConsent(now clock.Instant) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil && !l.stopping && l.latest.Consent == given && l.latest.At < l.Committed() && now >= l.renewConsentAt {
+		l.renewConsentAt = now.Add(renewConsentEvery)
+		l.markConsent(given)
+	}
+}
+
+// markConsent begins to replicate a mark that has the latest one's checkpoint. The caller holds mu.
 func (l *Log) markConsent(now consent) {
 	next := *l.latest
-	next.Number, next.Consent = next.Number+1, now
+	next.Number, next.Consent, next.At = next.Number+1, now, max(next.At, l.Committed())
 	l.replicate(&next)
 }
 
@@ -129,8 +143,16 @@ func (v *view) Segment(id config.SegmentID) *config.Segment {
 // Standby is a dormant segment of this node's, to whose waking the shard's owner has consented.
 type Standby struct {
 	config.SegmentID
-	// Mark numbers the owner's latest mark, so it rises with each checkpoint and each new consent.
-	Mark uint64
+	// Since numbers the mark that gave the consent, and Checkpointed is the last position in the owner's runs.
+	Since        uint64
+	Checkpointed ident.Pos
+}
+
+// noteConsent follows each mark that the replica takes.
+func (r *replica) noteConsent(m *mark) {
+	if r.consentedIn, r.checkpointed = cmp.Or(r.consentedIn, m.Number), m.Checkpoint.Through; m.Consent != given {
+		r.consentedIn = 0
+	}
 }
 
 // Standbys returns them all, in order of shard.
@@ -139,7 +161,7 @@ func (s *Service) Standbys() (all []Standby) {
 	defer s.mu.Unlock()
 	for _, r := range s.replicas {
 		if next := r.segment.Successor; r.consentedIn != 0 && next.Owner == s.options.Self {
-			all = append(all, Standby{config.SegmentID{Shard: r.id.Shard, Epoch: next.Epoch}, r.consentedIn})
+			all = append(all, Standby{config.SegmentID{Shard: r.id.Shard, Epoch: next.Epoch}, r.consentedIn, r.checkpointed})
 		}
 	}
 	slices.SortFunc(all, func(a, b Standby) int { return cmp.Compare(a.Shard, b.Shard) })

@@ -87,8 +87,3 @@ func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
 		})
 	}
 }
-
-// In this seed an old owner's last records outlive a successor that gave their positions to other writes.
-func TestARenameDoesNotRelyOnAReusedPosition(t *testing.T) {
-	simulateSeeds(t, disaster.FirstWithOutages+15, disaster.FirstWithOutages+15)
-}

@@ -30,8 +30,6 @@ type version struct {
 	data    []byte
 	rename  fsop.Rename
 	written bool
-	// wrote is when the last write was acknowledged.
-	wrote time.Time
 	// renamed is when the rename was acknowledged, until the disaster that follows has been judged.
 	renamed time.Time
 	// offered is set once the rename has been sent.
@@ -90,7 +88,7 @@ func (p *publisher) publish(ctx context.Context) error {
 		if _, err := open.Write(ctx, root, v.data[offset:min(offset+len(v.data)/2+1, len(v.data))], uint64(offset)); err != nil {
 			return err
 		}
-		v.written, v.wrote = offset > 0, time.Now()
+		v.written = offset > 0
 		if err := clock.Sleep(ctx, between(p.random, 0, time.Second)); err != nil {
 			return err
 		}
@@ -123,9 +121,7 @@ func (p *publisher) afterSalvage(j *judgement) error {
 	switch err := p.client.Rename(p.ctx, root, last.rename); {
 	case errors.Is(err, syscall.EIO):
 		p.outcome.RefusedRenames++
-		// If a successor may have woken and left no trace, nobody can tell which writes are kept after the salvage's time.
-		doubted := p.options.Seed >= FirstWithOutages && !last.wrote.Before(j.bounds[last.ino.Shard()])
-		if p.isWhole(last) && !doubted {
+		if p.isWhole(last) {
 			return fmt.Errorf("the rename of inode %d is refused, though it is whole", last.ino)
 		}
 	case err == nil && !p.isWhole(last):
