@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -49,6 +50,8 @@ type merger struct {
 	replaced []run // some may be among those written
 	// newest holds the blocks of the last of written, whose PUT waits to see whether the Write ends with it.
 	newest []block
+	// reading counts the runs that are being fetched ahead.
+	reading sync.WaitGroup
 }
 
 // waysToAbsorb are tried in turn while they meet damaged runs. The later ones leave those where they are, so that the
@@ -164,20 +167,9 @@ func (m *merger) nextToMove(depth int) int {
 
 func successor(key string) string { return key + "\x00" }
 
-// consume marks runs as replaced, and returns a cursor over them that reads one whole run at a time.
+// consume marks runs as replaced, and returns a cursor over them.
 func (m *merger) consume(ctx context.Context, runs level) cursor {
-	m.replaced = append(m.replaced, runs...)
-	l := m.store.tier.newLoader(m.store.shard)
-	var blocks []block
-	return &levelCursor{runs: runs, read: func(r *run, _ index, i int) (_ block, err error) {
-		if i == indexBlock {
-			if blocks, err = l.all(ctx, r); err != nil {
-				return block{}, err
-			}
-			i = len(blocks) - 1
-		}
-		return blocks[i], nil
-	}}
+	return (&runReader{merger: m, runs: runs}).consume(ctx, 0, len(runs))
 }
 
 // mergeInto merges about size bytes of newer entries into a level. It rewrites only the runs that they fall in, and the
@@ -188,11 +180,12 @@ func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, s
 	}
 	t, old := m.store.tier, m.manifest.Levels[depth]
 	oldSize, _ := old.total()
-	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*t.putsPerMerge())*t.runBytes)), t.mergeBytes)
+	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*t.putsPerMerge()+2*t.runsAhead())*t.runBytes)), t.mergeBytes)
 	if err := t.merging.Acquire(ctx, memory); err != nil {
 		return context.Cause(ctx)
 	}
 	defer t.merging.Release(memory)
+	defer m.reading.Wait()
 
 	out := &levelWriter{merger: m, below: m.manifest.Levels[depth+1:]}
 	out.puts.SetLimit(t.putsPerMerge())
@@ -205,6 +198,9 @@ func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, s
 }
 
 func (m *merger) interleave(ctx context.Context, old level, newer *mergeCursor, out *levelWriter) error {
+	reader := &runReader{merger: m, runs: old}
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
 	for i, r := range old {
 		if err := out.copy(ctx, newer, r.First); err != nil {
 			return err
@@ -220,7 +216,7 @@ func (m *merger) interleave(ctx context.Context, old level, newer *mergeCursor, 
 			out.runs = append(out.runs, r)
 			continue
 		}
-		newer.add(m.consume(ctx, old[i:i+1]))
+		newer.add(reader.consume(reading, i, i+1))
 		if err := out.copy(ctx, newer, successor(r.Last)); err != nil {
 			return err
 		}
