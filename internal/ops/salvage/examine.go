@@ -86,7 +86,7 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 	s.view, s.last = namespace.View{Map: s.store.Waiting(ctx)}, s.start.Through
 	// An uncertain record may make a file under a number by which a client knows another.
 	end, recent := s.certainEnd()
-	if !recent || !RuleDropUncertain.Kept() {
+	if !recent || !s.remains.Vanished || !RuleDropUncertain.Kept() {
 		end = math.MaxUint64
 	}
 	for {

@@ -58,6 +58,8 @@ type Remains struct {
 	Last ident.Pos
 	// Certain is the position up to which the records that can be read are surely those that clients were told of.
 	Certain ident.Pos
+	// Vanished is set if the later ones are in doubt because of a takeover of which no replica at all is left.
+	Vanished bool
 	// Disproved is set if a client has shown that the log lacks committed records in its middle, at a time that is not known.
 	Disproved bool
 
@@ -94,12 +96,13 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 			closed = append(closed, config.Link{Epoch: segment.Epoch, End: segment.End})
 		case started:
 			open, committed = extended(next.earlier, next.from, config.Link{Epoch: segment.Epoch, End: next.last}), next.from
-			r.Certain, r.untraced, consented = math.MaxUint64, 0, latestConsent(heard) != withheld
+			r.Certain, r.untraced, r.Vanished, consented = math.MaxUint64, 0, false, latestConsent(heard) != withheld
 			r.recalled = consented || level.OnlyNewPeers.Open(c.Level) && slices.ContainsFunc(heard, func(t sealReport) bool { return !t.Forgetful })
 		case dormant && !consented:
 		case len(open) > 0 && !segment.Handoff && len(segment.Replicas)-len(heard) >= config.CommitZones:
 			// This takeover may have started and left no trace, and given other records the positions after the committed ones.
 			r.Certain, r.untraced = committed, cmp.Or(r.untraced, segment.Epoch)
+			r.Vanished = r.Vanished || len(heard) == 0
 		}
 		if started {
 			r.Disproved = r.Disproved || next.lost != 0
