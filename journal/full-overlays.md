@@ -34,3 +34,9 @@ A checkpoint beside a flush does commit. It trims and deletes nothing, since the
 ## What it costs
 Under a real limit, a node with a full overlay sends at least ten PUTs a second, where the floor was one. A node without a cache disk may give half of its cache to metadata.
 A large merge reserves 80 MiB where it took 40, so two run at once on a node where four did. Changes of metadata go on while a pack's PUT hangs, until the journal is full.
+
+## Cold merges, and a backup's listing
+Seed 10665 stalled writes for 15 to 22 s after a short outage of the bucket. Its owner's stacks were sampled once a second, and for over 110 s of the run a merge was fetching cold runs one at a time.
+A merge now fetches up to four runs ahead while it takes one after another, and reserves 96 MiB. In `tier.TestADenseMergeOfColdRunsOverlapsItsRequests` that about halves its time. The seed then had no such stall in four runs, where three of four had had one.
+
+Its backup still did not end. A listing counts only once the bucket has repeated it, and the owner kept adding objects, so the backup listed the shard four times over. It now lists only as far as the newest object that it needs.

@@ -61,9 +61,7 @@ func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (
 		return nil
 	}
 	needs := new(inventory)
-	if needs.sizes, err = s.from.Sizes(ctx, s.id); err != nil {
-		return err
-	}
+	listing := ctx
 	ctx = tier.AsFallible(ctx, unreadableAfter)
 	store, err := s.from.Open(ctx, s.id, 0, s.checkpoint.Manifest)
 	if wire.Is(err, wire.Corrupt) {
@@ -84,6 +82,9 @@ func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (
 	if needs.packs, err = s.readState(ctx, needs.snapshot); errors.Is(err, errKeysLost) {
 		return nil // outdated keys may show, and name packs that are rightly gone
 	} else if err != nil {
+		return err
+	}
+	if needs.sizes, err = s.from.Sizes(listing, s.id, slices.AppendSeq(store.Runs(), maps.Keys(needs.packs))...); err != nil {
 		return err
 	}
 	for pack := range needs.packs {

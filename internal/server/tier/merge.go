@@ -180,7 +180,7 @@ func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, s
 	}
 	t, old := m.store.tier, m.manifest.Levels[depth]
 	oldSize, _ := old.total()
-	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*t.putsPerMerge()+2*t.runsAhead())*t.runBytes)), t.mergeBytes)
+	memory := min(int64(min(3*(size+oldSize), (wholeLevels+2+2*t.putsPerMerge()+t.runsAhead())*t.runBytes)), t.mergeBytes)
 	if err := t.merging.Acquire(ctx, memory); err != nil {
 		return context.Cause(ctx)
 	}
@@ -198,7 +198,7 @@ func (m *merger) mergeInto(ctx context.Context, depth int, newer *mergeCursor, s
 }
 
 func (m *merger) interleave(ctx context.Context, old level, newer *mergeCursor, out *levelWriter) error {
-	reader := &runReader{merger: m, runs: old}
+	reader := &runReader{merger: m, runs: old, mostAhead: m.store.tier.runsAhead()}
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	for i, r := range old {

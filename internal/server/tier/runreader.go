@@ -2,14 +2,16 @@ package tier
 
 import "context"
 
-// runsAhead bounds the runs of one level that a merge has fetched and not reached.
+// runsAhead bounds the runs that a merge has fetched and not reached. Only the larger of its two levels has any.
 func (t *Tier) runsAhead() int { return t.putsPerMerge() / 2 }
 
 // runReader gives a merge whole runs of one level, in order. For each that follows directly on the last it fetches one more
 // ahead, so a dense merge of cold runs overlaps its GETs, and a sparse one wastes few.
 type runReader struct {
-	merger *merger
-	runs   level
+	merger    *merger
+	runs      level
+	mostAhead int
+
 	ahead  []chan fetchedRun // for the runs from next on
 	next   int
 	streak int
@@ -26,7 +28,7 @@ func (r *runReader) read(ctx context.Context, i int) ([]block, error) {
 	}
 	t := r.merger.store.tier
 	r.drop(i - r.next)
-	for j := i + len(r.ahead); j <= i+min(r.streak, t.runsAhead()) && j < len(r.runs); j++ {
+	for j := i + len(r.ahead); j <= i+min(r.streak, r.mostAhead) && j < len(r.runs); j++ {
 		fetched := make(chan fetchedRun, 1)
 		r.ahead = append(r.ahead, fetched)
 		r.merger.reading.Go(func() {

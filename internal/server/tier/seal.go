@@ -102,6 +102,8 @@ type Search struct {
 	tier  *Tier
 	shard ident.Shard
 	sizes map[chunk.Object]int64
+	// through, unless it is zero, is the last object that is listed.
+	through chunk.Object
 }
 
 // FindCheckpoint looks for a shard's newest checkpoint from an epoch up to newest, and passes over the seals that are
@@ -143,14 +145,22 @@ func byAge(a, b chunk.Object) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Seq, b.Seq))
 }
 
+var errListedEnough = errors.New("the rest of the listing is not wanted")
+
 // list gives up on two listings that agree only if an owner keeps changing them.
 func (s *Search) list(ctx context.Context) error {
 	for range bucket.ReadsOfDamage {
 		sizes := map[chunk.Object]int64{}
 		err := s.tier.listSized(ctx, s.shard, func(object chunk.Object, size int64) error {
+			if s.through != (chunk.Object{}) && byAge(object, s.through) > 0 {
+				return errListedEnough
+			}
 			sizes[object] = size
 			return nil
 		})
+		if errors.Is(err, errListedEnough) {
+			err = nil
+		}
 		if err != nil || s.sizes != nil && maps.Equal(sizes, s.sizes) {
 			return err
 		}
