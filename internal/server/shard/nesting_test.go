@@ -54,14 +54,14 @@ func TestAProjectIsNotMovedIntoOneThatIsBeingMade(t *testing.T) {
 // The move begins at each moment of the command in turn, and takes a folder that has a project somewhere below it.
 func TestOfAMoveAndACommandThatRaceToNestProjectsOneWins(t *testing.T) {
 	bothWin := func() (rounds int) {
-		for round := range 8 {
+		for round := 0; round < 16 && rounds == 0; round++ {
 			simulateAlone(t, simcluster.Options{Seed: 84, Shards: 4, DiskLatency: time.Millisecond}, func(w world) {
 				c, operator := w.client("artist"), w.projects()
 				const outer, moved = "outer", "moved"
 				w.create(c, w.create(c, ident.Root, moved, syscall.S_IFDIR), "inner", syscall.S_IFDIR)
 				w.adopt(moved + "/inner")
 				deepest := w.create(c, ident.Root, outer, syscall.S_IFDIR)
-				for range 10 {
+				for range 30 {
 					deepest = w.create(c, deepest, "d", syscall.S_IFDIR)
 				}
 				move := make(chan error)
