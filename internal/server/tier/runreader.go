@@ -32,7 +32,7 @@ func (r *runReader) read(ctx context.Context, i int) ([]block, error) {
 		fetched := make(chan fetchedRun, 1)
 		r.ahead = append(r.ahead, fetched)
 		r.merger.reading.Go(func() {
-			blocks, err := t.newLoader(r.merger.store.shard).all(ctx, &r.runs[j])
+			blocks, err := t.newLoader(r.merger.store.shard).allAtOnce(ctx, &r.runs[j])
 			fetched <- fetchedRun{blocks, err}
 		})
 	}
@@ -61,4 +61,20 @@ func (r *runReader) consume(ctx context.Context, first, end int) cursor {
 		}
 		return blocks[i], nil
 	}}
+}
+
+// allAtOnce is all, but takes one request also for a run whose index is cold.
+func (l loader) allAtOnce(ctx context.Context, r *run) (blocks []block, _ error) {
+	if l.nearby(r, r.partID(fencesPart)).stored != nil {
+		return l.all(ctx, r)
+	}
+	err := l.fetch(ctx, r, 0, r.Size, func(body []byte) error {
+		x, err := r.parseIndex(body[r.IndexOffset:])
+		if err != nil {
+			return err
+		}
+		blocks = append(make([]block, x.blocks(), x.blocks()+1), l.takeIndex(r, x)[fencesPart])
+		return l.takeBlocks(r, x, 0, blocks[:x.blocks()], body)
+	})
+	return blocks, err
 }
