@@ -67,7 +67,7 @@ type Client struct {
 	onlyNew bool              // see SetLevel
 	detours map[string]string // by address: the node to go through
 
-	onFailure, onSilence atomic.Pointer[func(addr string)]
+	onFailure, onSilence, onHangUp atomic.Pointer[func(addr string)]
 }
 
 type endpoint struct {

@@ -78,7 +78,13 @@ func (c *Client) OnFailure(failed func(addr string)) { c.onFailure.Store(&failed
 // OnSilence is the same, but silent is also told once a dial or a call has had no sign of life for a second.
 func (c *Client) OnSilence(silent func(addr string)) { c.onSilence.Store(&silent) }
 
+// OnHangUp has hungUp told of each established connection that ends, unless this side has closed it. It must not block.
+func (c *Client) OnHangUp(hungUp func(addr string)) { c.onHangUp.Store(&hungUp) }
+
 func (c *Client) noteFailure(conn *clientConn, cause error) {
+	if conn.life.Err() == nil && conn.established.Load() {
+		tell(&c.onHangUp, conn.addr)
+	}
 	if conn.life.Err() == nil && !errors.Is(cause, io.EOF) {
 		tell(&c.onFailure, conn.addr)
 		tell(&c.onSilence, conn.addr)

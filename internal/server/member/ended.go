@@ -13,6 +13,35 @@ import (
 // endedTogether is how long a watcher lets the others answer after a refusal, so that one epoch covers all that have ended.
 const endedTogether = 30 * time.Millisecond
 
+const (
+	hangUpsQueued = 16
+	// listenerCloses is how long after its connections a killed process may still have its listener.
+	listenerCloses = 5 * time.Millisecond
+)
+
+func (m *Member) noteHangUp(addr string) {
+	select {
+	case m.hungUp <- addr:
+	default: // The next tick polls it.
+	}
+}
+
+// pollAfterHangUp has a watcher look for a refusal now, and not at its next tick.
+func (m *Member) pollAfterHangUp(addr string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range m.stored.Nodes {
+		if n.Addr == addr && m.watch.watching && m.peer(n.Boot).alive() {
+			request := m.pollRequest(true)
+			m.loops.Go(func() {
+				if clock.Sleep(m.ctx, listenerCloses) == nil {
+					m.poll(m.ctx, tick, n, request)
+				}
+			})
+		}
+	}
+}
+
 // noteRefusal takes a node for dead if it answered until just now. It then polls the rest at once, since the node may have
 // been the planner.
 func (m *Member) noteRefusal(n config.Node) {

@@ -95,6 +95,7 @@ type Member struct {
 	refresh    chan chan struct{} // asks for a new report, and is closed once there is one
 	proposals  chan *proposal
 	planNow    chan struct{}
+	hungUp     chan string  // the address of a peer whose connection has ended
 	quitting   atomic.Int32 // calls of Quit
 	epochPacer epochPacer
 
@@ -133,6 +134,7 @@ func New(o Options) *Member {
 		refresh:   make(chan chan struct{}),
 		proposals: make(chan *proposal, proposalsQueued),
 		planNow:   make(chan struct{}, 1),
+		hungUp:    make(chan string, hangUpsQueued),
 		replaced:  make(chan struct{}),
 		report:    planner.Report{Boot: o.Boot},
 		polledBy:  map[ident.Boot]poller{},
@@ -148,6 +150,7 @@ func New(o Options) *Member {
 		})
 	}
 	m.install(o.Loaded)
+	o.Peers.OnHangUp(m.noteHangUp)
 
 	control.Poll.Handle(o.Server, m.answerPoll)
 	control.Fetch.Handle(o.Server, m.answerFetch)

@@ -95,6 +95,8 @@ func (m *Member) watchLoop() {
 		select {
 		case <-ticker.C:
 			m.watchTick()
+		case addr := <-m.hungUp:
+			m.pollAfterHangUp(addr)
 		case <-m.ctx.Done():
 			return
 		}

@@ -13,7 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// Every node is killed in turn, so the planner and the other watchers are among them.
+// Every node is killed in turn, so the planner and the other watchers are among them. With this quick bucket, a read has no
+// time to wait for the next poll.
 func TestReadsResumeWithinASecondOfAProcessBeingKilled(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 6}, func(w world) {
@@ -32,7 +33,7 @@ func TestReadsResumeWithinASecondOfAProcessBeingKilled(t *testing.T) {
 			read := time.Since(killed)
 			w.must(f.append(w.ctx, writer, 100))
 			changed := time.Since(killed)
-			if w.Logf("%s: a read took %v, and a change %v", victim, read, changed); read > time.Second || changed > 4*time.Second {
+			if w.Logf("%s: a read took %v, and a change %v", victim, read, changed); read > 100*time.Millisecond || changed > 4*time.Second {
 				w.Error("that is too long")
 			}
 			w.must(f.check(w.ctx, reader)) // The early read has left it a lease.
