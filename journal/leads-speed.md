@@ -46,4 +46,3 @@ The authors of each part, all models, left these. None has been followed, and th
 - The share of reads that cross a zone counts the owners' own fills, so `status` can show over 100%.
 - `30d` is refused as a duration.
 - At 2.5 snapshots a second, unflushed bytes grew 200 s old. Four minutes after all snapshots of a faulted run were deleted, the bucket still had twice the live bytes, perhaps by L14.
-- `Tier.Hurry` is called only for a full overlay, and not for a full journal.

@@ -11,12 +11,12 @@ import (
 
 // Each flush costs two PUTs however little it holds, so a filling journal is emptied in large pieces. Above SomePressure a
 // shard flushes if it has bigFlush. Above HighPressure the node's heaviest shards flush, if they have WorthPut or have waited
-// a while. Above fullPressure they hardly wait. Below sparePressure a flush leaves out unlinked files.
+// a while. Above FullPressure they hardly wait. Below sparePressure a flush leaves out unlinked files.
 const (
 	sparePressure = 0.3
 	SomePressure  = 0.4
 	HighPressure  = 0.65
-	fullPressure  = 0.9
+	FullPressure  = 0.9
 
 	// PackBytes is the most that is worth one PUT.
 	PackBytes = 32 << 20
@@ -150,5 +150,5 @@ func (s *Shard) pressed(held int64, age time.Duration) bool {
 	}
 	// Waiting adds weight, since the heaviest shards may be on other volumes than this one's.
 	heavy := float64(held)*(1+age.Seconds()) >= float64(min(s.Heaviest, PackBytes))/2
-	return heavy && (held >= WorthPut || age >= 2*settleFor || s.Pressure > fullPressure && age > 0)
+	return heavy && (held >= WorthPut || age >= 2*settleFor || s.Pressure > FullPressure && age > 0)
 }

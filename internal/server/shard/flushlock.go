@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -31,7 +32,7 @@ func (o *owner) withFlushLock(ctx context.Context, job func(flusher, context.Con
 	if o.life.phase() != serving {
 		return o.notOwnerError()
 	}
-	defer flusher{o}.whileOverlayFull(ctx, o.host.Tier.Hurry)()
+	defer whileFull(ctx, func() bool { return o.overlayFull() || o.log.Pressure() > flushpolicy.FullPressure }, o.host.Tier.Hurry)()
 	err := job(flusher{o}, ctx)
 	if err != nil && (o.life.phase() == leaving || o.ctx.Err() != nil) {
 		return o.notOwnerError()

@@ -11,13 +11,13 @@ import (
 // lookAtOverlayEvery is how soon a job on the bucket notices that changes wait for a checkpoint.
 const lookAtOverlayEvery = 250 * time.Millisecond
 
-// whileOverlayFull calls relieve again and again while the overlay is full. stop waits for the call under way.
-func (o flusher) whileOverlayFull(ctx context.Context, relieve func()) (stop func()) {
+// whileFull calls relieve again and again while something is full. stop waits for the call under way.
+func whileFull(ctx context.Context, full func() bool, relieve func()) (stop func()) {
 	watching, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for clock.Sleep(watching, lookAtOverlayEvery) == nil {
-			if o.overlayFull() {
+			if full() {
 				relieve()
 			}
 		}
@@ -30,7 +30,7 @@ func (o flusher) whileOverlayFull(ctx context.Context, relieve func()) (stop fun
 // must not checkpoint before it has called stop.
 func (o flusher) checkpointBeside(ctx context.Context) (stop func()) {
 	var err error
-	return o.whileOverlayFull(ctx, func() {
+	return whileFull(ctx, o.overlayFull, func() {
 		if err == nil { // The caller's own checkpoint is the next try.
 			err = o.commitCheckpoint(ctx, keepEverything)
 			o.logFailure("empty a full overlay", err)
