@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
@@ -103,6 +104,7 @@ func (p *Plan) readHistory(ctx context.Context) error {
 		}
 		p.ledger.Ledger = &watermark.Ledger{
 			Shards: entry.Shards, Lives: entry.Lives, LivesSince: entry.LivesSince, LivesForgotten: entry.LivesForgotten, Recorded: entry.Recorded,
+			ACLs: entry.ACLs, Audit: entry.Audit,
 		}
 	}
 	revoked, err := watermark.Revocations(ctx, p.store, entries, p.ledger.Revoked)
@@ -139,6 +141,9 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 		Revoked: p.ledger.Revoked, Evicted: p.ledger.Evicted, Barred: p.ledger.Barred, Parked: p.ledger.Parked, Claims: p.ledger.Claims,
 		LivesSince: cmp.Or(p.ledger.LivesSince, epoch), LivesForgotten: p.ledger.LivesForgotten,
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)}, Changed: slices.Repeat([]ident.Epoch{epoch}, shards),
+	}
+	if c.Policy.ACLs, c.Policy.Audit = p.ledger.ACLs, p.ledger.Audit; c.Policy.ACLs || c.Policy.Audit {
+		c.Level = level.Current // No other level has a policy.
 	}
 	if len(p.ledger.Lives) == 0 && !p.wentBack {
 		c.LivesForgotten = epoch

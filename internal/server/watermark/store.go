@@ -110,6 +110,7 @@ func (l *Ledger) copyFrom(c *config.Config) {
 	}
 	l.Epoch, l.Revoked, l.Evicted, l.Addrs, l.Lives, l.LivesSince = c.Epoch, c.Revoked, c.Evicted, nil, nil, c.LivesSince
 	l.Barred, l.Parked, l.Claims, l.LivesForgotten = c.Barred, c.Parked, c.Claims, c.LivesForgotten
+	l.ACLs, l.Audit = c.Policy.ACLs, c.Policy.Audit
 	for _, n := range c.Nodes {
 		if n.Addr != "" {
 			l.Addrs = append(l.Addrs, n.Addr)
@@ -127,8 +128,8 @@ func (l *Ledger) Of(c *config.Config) bool {
 	return len(l.Lives) == 0 || slices.Contains(l.Lives, c.CacheID) && l.Epoch >= c.Epoch || c.Lineage().Includes(l.Lives[len(l.Lives)-1], 0)
 }
 
-// CopyAccess returns once the ledger or the spare has the configuration's revoked credentials, evicted clients and drained
-// nodes, so that they outlive it, and the history has the first of these, so that they outlive a restore.
+// CopyAccess returns once the ledger or the spare has the configuration's revoked credentials, evicted clients, drained
+// nodes and settings, so that they outlive it, and the history has the first of these, so that they outlive a restore.
 func CopyAccess(ctx context.Context, b bucket.Bucket, c *config.Config) error {
 	b = patient{b}
 	var copies errgroup.Group // side by side, since a command waits only so long for a node

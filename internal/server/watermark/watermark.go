@@ -175,7 +175,9 @@ type Ledger struct {
 	// Since, in the spare, is the epoch that the ledger had when the spare was made.
 	Since ident.Epoch
 
-	Claims []config.Claim // from the configuration too
+	// These are from the configuration too.
+	Claims      []config.Claim
+	ACLs, Audit bool
 }
 
 // Series returns a shard's series, which is empty if the ledger has none.

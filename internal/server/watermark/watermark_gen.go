@@ -90,8 +90,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ledger) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
 		o, err = z.Shards[za0001].MarshalMsg(o)
@@ -165,6 +165,8 @@ func (z *Ledger) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.ACLs)
+	o = msgp.AppendBool(o, z.Audit)
 	return
 }
 
@@ -417,6 +419,22 @@ func (z *Ledger) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ACLs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ACLs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Audit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Audit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -459,6 +477,7 @@ func (z *Ledger) Msgsize() (s int) {
 	for za0008 := range z.Claims {
 		s += z.Claims[za0008].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
