@@ -37,6 +37,9 @@ A large merge reserves 80 MiB where it took 40, so two run at once on a node whe
 
 ## Cold merges, and a backup's listing
 Seed 10665 stalled writes for 15 to 22 s after a short outage of the bucket. Its owner's stacks were sampled once a second, and for over 110 s of the run a merge was fetching cold runs one at a time.
-A merge now fetches up to four runs ahead while it takes one after another, and reserves 96 MiB. In `tier.TestADenseMergeOfColdRunsOverlapsItsRequests` that about halves its time. The seed then had no such stall in four runs, where three of four had had one.
+A merge now fetches up to four runs ahead while it takes one after another, and reserves 96 MiB. It also takes one GET for a cold run where it took two.
+The GETs of `tier.TestADenseMergeOfColdRunsOverlapsItsRequests` would take 11.1 s in turn. Its whole merge takes 5.4 s with the first change, and 4.1 s with both. The seed stalled in three runs of four at first, in four of nine with the first change, and in none of four with both.
 
 Its backup still did not end. A listing counts only once the bucket has repeated it, and the owner kept adding objects, so the backup listed the shard four times over. It now lists only as far as the newest object that it needs.
+
+In two runs of four, the seed's calls on snapshots still outlast their two minutes. Its one shard has runs of 4 KiB, packs of 24 KB and two keys in a batch, and a clone or a backup waits for it to flush.
