@@ -63,7 +63,7 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 				return err
 			case link != nil:
 				if maxMemory == 0 { // Huge pages can refill memory that the collector has given back.
-					preferHugePages(cmd.Context())
+					preferHugePages()
 				}
 				d.keeper, o.Dir, o.Via = link, args[0], wayThroughAutomount(args[0])
 				link.End(takeOverMount(cmd, &d, &target, o)) // the keeper prints the error
