@@ -133,6 +133,8 @@ const (
 	maxWriteParts = 1024 // IOV_MAX
 	strideBytes   = 256 << 10
 	zeroPiece     = 256 << 10
+	// zeroWrite sets the size of the folios in the page cache. Ext4 goes through the whole of a folio at each later write and sync.
+	zeroWrite = 32 << 10
 )
 
 func (f realFile) Write(offset int64, parts ...[]byte) error {
@@ -188,9 +190,13 @@ func (f realFile) Resize(size int64) error {
 	if size < end {
 		return errors.Join(f.Truncate(size), f.Sync())
 	}
-	zeros := make([]byte, zeroPiece)
-	for ; end < size && err == nil; end += zeroPiece {
-		err = f.Write(end, zeros[:min(zeroPiece, size-end)])
+	zeros := make([]byte, zeroWrite)
+	for written := 1; end < size && err == nil; end, written = end+zeroWrite, written+1 {
+		if end+zeroWrite >= size || written%(zeroPiece/zeroWrite) == 0 {
+			err = f.Write(end, zeros[:min(zeroWrite, size-end)])
+		} else {
+			_, err = f.WriteAt(zeros, end)
+		}
 	}
 	return err
 }
