@@ -26,6 +26,16 @@ func survey(message []byte) (c census, err error) {
 	return c, err
 }
 
+// scalarSizes has the encoded size of the commonest values by their first byte, and zero for the others.
+var scalarSizes = func() [256]uint8 {
+	const null, no, yes, u8, u16, u32, u64, i64 = 0xc0, 0xc2, 0xc3, 0xcc, 0xcd, 0xce, 0xcf, 0xd3
+	sizes := [256]byte{null: 1, no: 1, yes: 1, u8: 2, u16: 3, u32: 5, u64: 9, i64: 9}
+	for smallInteger := range 0x80 {
+		sizes[smallInteger] = 1
+	}
+	return sizes
+}()
+
 func (c *census) walk(b []byte, depth int) (rest []byte, err error) {
 	var count uint32
 	valuesEach := int64(1)
@@ -44,8 +54,8 @@ func (c *census) walk(b []byte, depth int) (rest []byte, err error) {
 	values := int64(count) * valuesEach
 	*c = census{c.values + values, c.containers + 1, max(c.longest, values)}
 	for ; values > 0 && err == nil; values-- {
-		if len(b) > 0 && b[0] < 0x80 { // a small integer, the commonest value
-			b = b[1:]
+		if len(b) > 0 && scalarSizes[b[0]] > 0 && int(scalarSizes[b[0]]) <= len(b) {
+			b = b[scalarSizes[b[0]]:]
 			continue
 		}
 		b, err = c.walk(b, depth-1)
