@@ -112,14 +112,16 @@ func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error
 	for {
 		var result *fsop.Result
 		var sent clock.Instant
-		tries := 0
+		copiesSent := 0
 		err := c.toOwner(ctx, shard, func(ctx context.Context, addr string) (err error) {
 			sent, result = c.clock.Now(), nil
-			if tries++; tries > 2 && len(payload) > largestResent {
+			if copiesSent >= 2 && len(payload) > largestResent {
 				result, err = d.inquire(ctx, addr, &fsop.Inquiry{Shard: shard, Ticket: *ticket})
 			}
 			if result == nil && err == nil {
-				result, err = d.try(ctx, addr, payload, sent)
+				if result, err = d.try(ctx, addr, payload, sent); !wire.Unsent(err) {
+					copiesSent++
+				}
 			}
 			if wire.Is(err, wire.Posix) { // a refusal binds every try
 				d.overAt = 0

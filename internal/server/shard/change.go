@@ -43,7 +43,11 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		reply(nil, err)
 		return
 	}
-	o, err := h.owner(ctx, c.Subject().Shard())
+	var patient wire.MethodID
+	if len(payload) > leastPatientWrite {
+		patient = fsop.ApplyWrite.ID
+	}
+	o, err := h.ownerFor(ctx, c.Subject().Shard(), patient)
 	if err == nil && from.Role >= creds.Client {
 		err = o.log.Hear(c.Ticket.Since)
 	}

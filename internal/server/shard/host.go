@@ -23,6 +23,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -32,6 +33,9 @@ import (
 
 // arrivalTimeout is how long a request waits for a shard that is about to be served here.
 const arrivalTimeout = time.Second
+
+// A write of over leastPatientWrite waits out a whole takeover, since on a full link it would take seconds to come again.
+const leastPatientWrite = 16 << 10
 
 // errSuperseded ends an owner whose segment is no longer the one that may serve.
 var errSuperseded = errors.New("a later segment has been declared")
@@ -235,7 +239,7 @@ func (h *Host) owner(ctx context.Context, id ident.Shard) (*owner, error) {
 	return h.ownerFor(ctx, id, 0)
 }
 
-// ownerFor is owner for one method, which may be among the earlyReads.
+// ownerFor is owner for one method, which may be among the earlyReads, or a patient write.
 func (h *Host) ownerFor(ctx context.Context, id ident.Shard, method wire.MethodID) (*owner, error) {
 	if int(id) >= len(h.serving) {
 		return nil, wire.Errorf(wire.Invalid, "there is no shard %d", id)
@@ -258,6 +262,10 @@ func (h *Host) ownerFor(ctx context.Context, id ident.Shard, method wire.MethodI
 	if earlyReads[method] {
 		readable = s.readable
 	}
+	timeout := arrivalTimeout
+	if method == fsop.ApplyWrite.ID {
+		timeout = clock.LeaseTerm
+	}
 	select {
 	case <-readable:
 		return s.reader, nil
@@ -265,7 +273,7 @@ func (h *Host) ownerFor(ctx context.Context, id ident.Shard, method wire.MethodI
 		if s.owner != nil {
 			return s.owner, nil
 		}
-	case <-time.After(arrivalTimeout):
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 	return nil, notOwner(id, "")
