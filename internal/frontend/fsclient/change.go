@@ -101,7 +101,7 @@ func (f *File) write(ctx context.Context, user fsop.User, data []byte, offset ui
 	written := Written{End: offset}
 	for written.Bytes < len(data) {
 		piece := data[written.Bytes:min(written.Bytes+fsop.MaxIO, len(data))]
-		op := &fsop.Write{Ino: f.ino, Offset: written.End, Append: atEnd, Sum: chunk.Sum(piece)}
+		op := &fsop.Write{Ino: f.ino, Offset: written.End, Append: atEnd, Sum: chunk.Sum(piece), Unrenewed: f.run.needsNoRenewal(f)}
 		result, err := f.change(ctx, &fsop.Change{User: user, Write: op}, piece)
 		if err != nil {
 			return written, err

@@ -33,6 +33,7 @@ type File struct {
 	// snapshot is the one that the file is read in, or zero for the live tree.
 	snapshot ident.Epoch
 	stream   stream
+	run      writeRun
 	// changingUntil is a clock.Instant before which reads go straight to the owner.
 	changingUntil atomic.Int64
 

@@ -236,6 +236,8 @@ type Write struct {
 	// Number, unless zero, rises from one write under the Grant to the next. The owner passes over a write whose number it has
 	// reached, and fails with OutOfTurn if it has not reached After.
 	Number, After uint64
+	// Unrenewed means that the answer need not renew the surrendered leases.
+	Unrenewed bool
 }
 
 // IsWriteBack reports whether the write has stores through a mapping.

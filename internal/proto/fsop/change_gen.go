@@ -3137,8 +3137,8 @@ func (z *Whole) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -3155,6 +3155,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OnlyAtEnd)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.After)
+	o = msgp.AppendBool(o, z.Unrenewed)
 	return
 }
 
@@ -3231,6 +3232,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unrenewed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrenewed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3245,7 +3254,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

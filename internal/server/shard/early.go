@@ -22,8 +22,9 @@ const largestRenewed = 16 * chunk.Size
 // maker is the client of a change, and what it is to be told.
 type maker struct {
 	lease.Maker
-	owner  *owner
-	ticket fsop.Ticket
+	owner     *owner
+	ticket    fsop.Ticket
+	unrenewed bool // as in fsop.Write
 	// answer is set by the proposal's Build, and is nil if the record does not answer the client.
 	answer *namespace.Answer
 	// renewal is set once the record has its position.
@@ -35,7 +36,8 @@ type maker struct {
 }
 
 func newMaker(o *owner, req *namespace.Request) *maker {
-	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket}
+	unrenewed := req.Write != nil && req.Write.Unrenewed
+	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket, unrenewed: unrenewed}
 }
 
 // prepareAnswer is a commit.Proposal's Answer. It renews the maker's leases, and has the replicas answer the maker
@@ -62,7 +64,7 @@ func (m *maker) sharesSize(r *commit.Record) bool {
 // The caller holds the owner's mu.
 func (m *maker) renew(r *commit.Record, t *namespace.Txn) *fsop.Renewal {
 	o := m.owner
-	if len(m.Surrendered) == 0 {
+	if len(m.Surrendered) == 0 || m.unrenewed {
 		return nil
 	}
 	keys := slices.Clone(m.Spared)
