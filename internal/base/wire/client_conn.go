@@ -31,7 +31,7 @@ type clientConn struct {
 	dialed      chan struct{} // closed once the link is established or dialFailure is set
 	dialFailure error
 	established atomic.Bool
-	reassuredAt atomic.Pointer[time.Time] // when the server last said that the handshake waits its turn
+	reassuredAt atomic.Pointer[time.Time] // when the server last said that the handshake or a call waits its turn
 
 	// link.mu guards these.
 	lastCall callID
@@ -77,7 +77,7 @@ type outcome struct {
 func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *clientConn {
 	c := &clientConn{addr: addr, clock: clock, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
 	c.goroutines, c.timeout, c.onTick = goroutines, callerTimeout, c.endOverdue
-	c.stamp, c.noteStamp = c.deadline, c.noteReading
+	c.stamp, c.noteStamp, c.onReassurance = c.deadline, c.noteReading, c.noteReassurance
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {
 			if !call.lingers {

@@ -53,6 +53,7 @@ func AwaitWanted(ctx context.Context) error {
 		if renewed == nil {
 			continue
 		}
+		c.socket.hadTurn.Store(true) // After as long a wait again, the new deadline would have passed too.
 		c.send(header{kind: framePing}, outgoing{})
 		select {
 		case <-*renewed:

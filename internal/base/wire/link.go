@@ -23,6 +23,8 @@ type link struct {
 	onTick func()
 	// onSilence, if set, is called without mu when the peer is first pinged for being silent.
 	onSilence func()
+	// onReassurance, if set, is called without mu when the peer says that a call waits its turn.
+	onReassurance func()
 	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
 	stamp     func() clock.Instant
 	noteStamp func(header)

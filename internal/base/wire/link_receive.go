@@ -15,6 +15,8 @@ func (l *link) receive(handle func(header) error) error {
 		h, err := l.readHeader()
 		switch {
 		case err != nil:
+		case h.kind == framePong && h.call == queuedCall && l.onReassurance != nil:
+			l.onReassurance()
 		case h.kind == framePong:
 			l.ponged.Store(true)
 		case h.kind == framePing:

@@ -42,7 +42,6 @@ func (t *Turnstile) awaitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.C
 		return unchanged, nil
 	}
 	socket, _ := hello.Conn.(*socket)
-	socket.turnstile = t
 	turn := t.join(&t.handshakes)
 	if turn == nil {
 		return unchanged, nil
@@ -70,6 +69,43 @@ func (t *Turnstile) awaitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.C
 	return unchanged, err
 }
 
+// A call that waits is reassured too, by a pong that has queuedCall as its number. The first comes before the client would ping.
+const (
+	queuedCall callID = 1
+
+	firstPongAfter, pongEvery = 750 * time.Millisecond, 2 * time.Second
+)
+
+// awaitTurn follows each read from a client's socket.
+func (s *socket) awaitTurn() {
+	if s.hadTurn.Swap(false) {
+		return
+	}
+	turn := s.turnstile.join(&s.turnstile.reads)
+	if turn == nil {
+		return
+	}
+	defer s.turnstile.resumed.Done()
+	for pause := firstPongAfter; ; pause = pongEvery {
+		select {
+		case <-turn:
+			return
+		case <-time.After(pause):
+		}
+		s.reassure()
+	}
+}
+
+func (c *serverConn) reassure() { c.send(header{kind: framePong, call: queuedCall}, outgoing{}) }
+
+// noteReassurance puts off the next ping until the next reassurance is overdue.
+func (c *clientConn) noteReassurance() {
+	c.reassuredAt.Store(new(time.Now()))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.silent = -int(pongEvery / watchTick)
+}
+
 // skipReassurances reads the start of a server's first record, and calls s.reassured for whatever comes before.
 func (s *socket) skipReassurances(p []byte) (int, error) {
 	for {
@@ -82,7 +118,7 @@ func (s *socket) skipReassurances(p []byte) (int, error) {
 	}
 }
 
-// Crowded reports whether the node at addr has lately kept a handshake of this client waiting behind others. It is then
+// Crowded reports whether the node at addr has lately kept a handshake or a call of this client waiting behind others. It is then
 // alive, however slow, and whatever the client does to get round it adds to a crowd's work.
 func (c *Client) Crowded(addr string) bool {
 	c.mu.RLock()

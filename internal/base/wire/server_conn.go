@@ -58,7 +58,7 @@ type serverCall struct {
 func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c := &serverConn{server: s, calls: make(map[callID]*serverCall), held: make(map[MethodID]int64)}
 	c.socket = newSocket(conn)
-	c.socket.beforeWait = c.sendPosted
+	c.socket.beforeWait, c.socket.reassure = c.sendPosted, c.reassure
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.workers, c.timeout = &s.goroutines, &s.workers, serverTimeout
 	c.stamp, c.noteStamp = s.clock.Now, c.noteDeadline
@@ -115,6 +115,9 @@ func (c *serverConn) handleRequest(h header) (err error) {
 	call.trace.Mark(calltrace.Receive)
 	if call.service.prompt {
 		return call.runPromptly()
+	}
+	if t := c.socket.turnstile; t != nil {
+		t.unstarted.Add(1)
 	}
 	c.server.workers.start(call) // the workers outlast every connection
 	return nil
@@ -174,7 +177,12 @@ func (c *serverConn) open(id callID, service *service, cost int64) *serverCall {
 
 func (call *serverCall) client() ident.Client { return call.conn.client }
 
-func (call *serverCall) run() { call.service.serve(call.ctx, call.conn.from, call.request, call) }
+func (call *serverCall) run() {
+	if t := call.conn.socket.turnstile; t != nil {
+		t.unstarted.Add(-1)
+	}
+	call.service.serve(call.ctx, call.conn.from, call.request, call)
+}
 
 func (call *serverCall) reply(body outgoing, failure *Error) {
 	c, h := call.conn, header{kind: frameReply, call: call.id}

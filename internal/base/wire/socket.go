@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type socket struct {
 	tryWrite    func([]byte) int
 	beforeWait  func()      // if set, is called before each read from the connection
 	turnstile   *Turnstile  // if set, is passed after each read from the connection
+	reassure    func()      // tells a client that what it has sent waits at the turnstile
+	hadTurn     atomic.Bool // lets the next read go round the turnstile
 	reassured   func()      // is set until a server has begun its handshake
 	handshaking *time.Timer // ends a server's handshake that takes too long
 	established bool        // set before the socket is shared
@@ -60,7 +63,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	if len(s.unread) == 0 {
 		if s.turnstile != nil {
-			defer s.turnstile.passRead()
+			defer s.awaitTurn()
 		}
 		s.reads++
 		if s.beforeWait != nil {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -29,6 +30,8 @@ const (
 type Turnstile struct {
 	catchUp func()
 	resumed sync.WaitGroup // counts those who have been let in, and have yet to run
+	// unstarted counts the clients' calls that have been read, and whose goroutines have yet to run. A read is cheap, and its call may not be.
+	unstarted atomic.Int64
 
 	mu                sync.Mutex
 	reads, handshakes line
@@ -94,19 +97,11 @@ func (t *Turnstile) join(l *line) (turn chan struct{}) {
 // low is true from half of a round on, so that the next begins before anyone has to wait.
 func (l *line) low() bool { return l.room <= l.round/2 }
 
-// passRead follows each read from a client's socket.
-func (t *Turnstile) passRead() {
-	if turn := t.join(&t.reads); turn != nil {
-		<-turn
-		t.resumed.Done()
-	}
-}
-
 func (t *Turnstile) turn() {
 	for turning := true; turning; {
-		for range mostCatchUps {
+		for looks := 1; ; looks++ {
 			began := time.Now()
-			if t.catchUp(); time.Since(began) < caughtUpWithin {
+			if t.catchUp(); (looks >= mostCatchUps || time.Since(began) < caughtUpWithin) && t.unstarted.Load() <= int64(t.reads.round/2) {
 				break
 			}
 		}

@@ -211,8 +211,11 @@ var errNotRelayed = wire.Errorf(wire.Unreachable, "no contact has passed the hea
 // send returns the reply to a heartbeat, and a moment before the node got it.
 func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant, error) {
 	h := l.holder
-	// If one slow relay had a whole farm connect to every owner, the handshakes would slow all the others.
-	mayAsk := func() bool { return h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr) }
+	// If one slow relay had a whole farm connect to every owner, the handshakes would slow all the others. And a
+	// relay's batch does not wait behind a crowd.
+	mayAsk := func() bool {
+		return (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) && !h.Client.Crowded(l.addr)
+	}
 	if sent := h.Clock.Now(); relayed || !mayAsk() {
 		if reply := h.post(l.addr, req); reply != nil {
 			return reply, sent, nil

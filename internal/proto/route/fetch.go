@@ -21,6 +21,8 @@ const (
 	// refreshGap and pollGap bound the load that a client puts on the nodes.
 	refreshGap = 100 * time.Millisecond
 	pollGap    = 500 * time.Millisecond
+	// However many clients wait for one node, each of the others is asked about twice in refreshEach.
+	refreshEach = 500 * time.Microsecond
 	// The gap is longer if nodes were slow to say that they have nothing newer, since each slow call asks for a refresh.
 	slowRefreshFactor, longestRefreshGap = 16, 2 * time.Second
 )
@@ -44,7 +46,7 @@ func (r *Router) refreshWhenWanted() {
 		if r.noteRefresh(failure); r.Table().Epoch == 0 {
 			r.Refresh()
 		}
-		gap := min(max(refreshGap, slowRefreshFactor*inVain), longestRefreshGap)
+		gap := min(max(refreshGap, slowRefreshFactor*inVain, refreshEach*time.Duration(r.clientsPerNode())), longestRefreshGap)
 		if clock.Sleep(r.ctx, retry.Jitter(r.random, gap)) != nil {
 			return
 		}

@@ -33,7 +33,7 @@ var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", R
 func (r *Router) timeEchoes() {
 	var last timing
 	for seen := uint64(0); ; {
-		period := timingEvery * time.Duration(max(1, int(r.crowd.Load())/max(1, len(r.Table().Nodes))))
+		period := timingEvery * time.Duration(r.clientsPerNode())
 		if clock.Sleep(r.ctx, retry.Jitter(r.random, period)+period/4) != nil {
 			return
 		}
