@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -91,3 +92,16 @@ func SlowTurnstile(s *Server, round time.Duration) {
 
 // IdleAfter is the time between two looks for idle connections.
 func IdleAfter() time.Duration { return idleAfter.Value() }
+
+// RetireUnder starts a call, and closes its connection as idle once the call has had time to find that.
+func RetireUnder(c *Client, addr string, call func()) {
+	conn, _ := c.findOrDial(endpoint{addr, Control})
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	go call()
+	for range 10_000 {
+		runtime.Gosched()
+	}
+	conn.fail(errIdle)
+	conn.abort(errIdle)
+}

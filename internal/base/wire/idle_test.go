@@ -1,7 +1,6 @@
 package wire_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,26 +31,11 @@ func TestOnlyTheConnectionsToAnUnusedNodeAreClosed(t *testing.T) {
 
 func TestACallThatMeetsTheClosingOfItsConnectionGoesOverANewOne(t *testing.T) {
 	simulate(t, func(f *fixture) {
-		const rounds = 300
-		var answered atomic.Int32
-		f.client.CloseIdle(func(string) bool { // The closing follows at once.
-			started := make(chan struct{})
-			go func() {
-				close(started)
-				if err := f.echo(f.client); err != nil {
-					t.Error(err)
-				}
-				answered.Add(1)
-			}()
-			if answered.Load()%2 == 0 {
-				<-started
-			}
-			return false
-		})
 		f.mustEcho()
-		time.Sleep(2*rounds*wire.IdleAfter() + time.Second)
-		if dials := f.Net.Sent("c").Dials; answered.Load() < rounds/2 || dials < 2 {
-			t.Errorf("%d calls were answered, over %d connections", answered.Load(), dials)
+		answered := make(chan error)
+		wire.RetireUnder(f.client, f.node.Addr, func() { answered <- f.echo(f.client) })
+		if err := <-answered; err != nil || f.Net.Sent("c").Dials != 2 {
+			t.Errorf("the call gave %v, after %+v", err, f.Net.Sent("c"))
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -13,15 +14,17 @@ import (
 // A handshake costs as much as twenty calls, so a crowd's wait their turns. The server must choose before it has seen
 // a certificate, and goes by the name that the caller asks for. That decides only the order.
 //
-// While a handshake waits, the server sends a zero byte each second, with which no TLS record begins. So the caller can
+// While a handshake waits, the server sends a zero byte every few seconds, with which no TLS record begins. So the caller can
 // tell a busy node from one that hangs, and neither gives up its place nor looks for a way round.
 const (
 	urgentName  = "urgent.shoal"
 	patientName = "patient.shoal"
 
-	reassureEvery = time.Second
+	// Reassurances come at random times, up to reassureEvery apart. A crowd's would otherwise all fall due together.
+	reassureEvery  = 4 * time.Second
+	firstZeroAfter = 20 * time.Millisecond
 	// impatientFor is how long a caller of the previous release is kept, which gives neither name, and would soon give up.
-	impatientFor = dialTimeout - reassureEvery
+	impatientFor = dialTimeout - time.Second
 )
 
 var errTooBusy = errors.New("too many handshakes are waiting")
@@ -52,15 +55,19 @@ func (t *Turnstile) awaitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.C
 	}
 	socket.handshaking.Stop()
 	defer socket.handshaking.Reset(handshakeTimeout)
-	for waited, pause := time.Duration(0), reassureEvery/50; err == nil; pause = reassureEvery {
+	patient, pause := hello.ServerName == patientName, impatientFor
+	if patient {
+		pause = firstZeroAfter
+	}
+	for ; err == nil; pause = upTo(reassureEvery) {
 		select {
 		case <-turn:
 			return unchanged, nil
 		case <-time.After(pause):
 		}
-		if waited += pause; hello.ServerName == patientName {
+		if patient {
 			_, err = socket.Write([]byte{0})
-		} else if waited >= impatientFor {
+		} else {
 			err = errTooBusy
 		}
 	}
@@ -73,8 +80,10 @@ func (t *Turnstile) awaitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.C
 const (
 	queuedCall callID = 1
 
-	firstPongAfter, pongEvery = 750 * time.Millisecond, 2 * time.Second
+	firstPongAfter, pongEvery = time.Second, 2500 * time.Millisecond
 )
+
+func upTo(longest time.Duration) time.Duration { return longest - rand.N(longest/3) }
 
 // awaitTurn follows each read from a client's socket.
 func (s *socket) awaitTurn() {
@@ -86,7 +95,7 @@ func (s *socket) awaitTurn() {
 		return
 	}
 	defer s.turnstile.resumed.Done()
-	for pause := firstPongAfter; ; pause = pongEvery {
+	for pause := upTo(firstPongAfter); ; pause = upTo(pongEvery) {
 		select {
 		case <-turn:
 			return
@@ -125,7 +134,7 @@ func (c *Client) Crowded(addr string) bool {
 	defer c.mu.RUnlock()
 	for _, lane := range []Lane{Control, Bulk, Probe} {
 		if conn := c.conns[endpoint{addr, lane}]; conn != nil {
-			if at := conn.reassuredAt.Load(); at != nil && time.Since(*at) < dialTimeout {
+			if at := conn.reassuredAt.Load(); at != nil && time.Since(*at) < reassureEvery+watchTick {
 				return true
 			}
 		}

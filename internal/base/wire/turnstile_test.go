@@ -1,7 +1,9 @@
 package wire_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,5 +47,43 @@ func TestACrowdWaitsItsTurnAndHoldsUpNoNode(t *testing.T) {
 		}
 		f.node.Close()
 		time.Sleep(2 * round) // for the turnstile to come to rest
+	})
+}
+
+func TestCallsThatWaitLongerThanTheirDeadlinesGetThroughOnTheSameConnections(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		const crowd, round = 200, 4 * time.Second
+		change := wire.Method[text, text]{ID: 90, Name: "change", Role: creds.ReadOnly}
+		change.Handle(f.node.Server, func(ctx context.Context, _ creds.Identity, _ *text, _ []byte) (*text, [][]byte, error) {
+			return nil, nil, wire.AwaitWanted(ctx)
+		})
+		wire.SlowTurnstile(f.node.Server, round)
+		var clients []*wire.Client
+		for i := range crowd {
+			client := f.Client(fmt.Sprint("worker", i), creds.Client)
+			client.Connect(f.Context(), f.node.Addr, wire.Control)
+			clients = append(clients, client)
+		}
+		ctx, stop := context.WithTimeout(f.Context(), 20*round)
+		var calling sync.WaitGroup
+		for _, client := range clients[1:] {
+			calling.Go(func() {
+				for ctx.Err() == nil {
+					if err := f.echo(client); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		time.Sleep(2 * round)
+		began := time.Now()
+		if _, _, err := change.Call(ctx, clients[0], f.node.Addr, nil); err != nil || time.Since(began) < wire.WantedFor || !clients[0].Crowded(f.node.Addr) {
+			t.Errorf("the change gave %v after %v, and its client knows of the crowd: %v", err, time.Since(began), clients[0].Crowded(f.node.Addr))
+		}
+		stop()
+		calling.Wait()
+		f.node.Close()
+		time.Sleep(8 * round) // for the turnstile to come to rest
 	})
 }

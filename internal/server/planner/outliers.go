@@ -17,6 +17,8 @@ const (
 	distanceFactor = 2
 	// A node that does more than the typical one, and more than lightWork, may be slower in proportion.
 	lightWork = 1000
+	// crowdedEcho is the least that counts against a node at which clients queue.
+	crowdedEcho = 250 * time.Millisecond
 
 	// A node is slow if it is an outlier in each stretch of the probes' window, and failing if nearly all its
 	// probes of the last failingSpan have timed out.
@@ -192,6 +194,9 @@ func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.D
 		}
 		if fault == config.UnreachedByClients && n.report.Clients.Queued { // The crowd would only follow its shards.
 			continue
+		}
+		if fault == config.SlowNetwork && n.report.Clients.Queued { // Its echoes wait for rounds of the turnstile.
+			usual = max(usual, crowdedEcho)
 		}
 		allowed := time.Duration(busy * float64(usual))
 		if took := c.of[n][part]; took >= max(floor, allowed) {

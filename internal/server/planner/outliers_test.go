@@ -190,6 +190,34 @@ func TestNoNodeIsBlamedForItsDistanceFromTheWorkers(t *testing.T) {
 	}
 }
 
+func TestANodeIsNotBlamedForTheCrowdThatQueuesThere(t *testing.T) {
+	for _, c := range []struct {
+		queued, blamed     bool
+		byWorkers, byNodes probe.Millis
+	}{
+		{queued: false, blamed: true, byWorkers: 900},
+		{queued: false, blamed: true, byNodes: 100},
+		{queued: true, blamed: false, byWorkers: 900, byNodes: 100},
+		{queued: true, blamed: true, byNodes: 400},
+	} {
+		m := newProbedModel(t, 6)
+		m.run(probe.Window)
+		m.slow["n3"] = probe.Sample{Echo: c.byNodes}
+		m.amend = func(report *planner.Report) {
+			if m.addProbes(report); report.Boot != m.node(3).Boot {
+				return
+			}
+			report.Clients.Queued = c.queued
+			for i := range 18 {
+				report.Probes.Timings = append(report.Probes.Timings, probe.Timing{Age: probe.Millis(i * 800), Echo: c.byWorkers, Of: report.Boot, Client: uint32(i % 3)})
+			}
+		}
+		if m.run(time.Minute); slices.Contains(m.faulty(), "n3") != c.blamed {
+			t.Errorf("with %+v, %v are faulty", c, m.faulty())
+		}
+	}
+}
+
 func TestExclusionGrowsAndIsForgiven(t *testing.T) {
 	m := newProbedModel(t, 6)
 	relapse := func() time.Duration {
