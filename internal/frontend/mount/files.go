@@ -232,7 +232,7 @@ func (fs *fileSystem) open(r *request, n *node) error {
 	out, err := fs.opened(r, n, in.Flags)
 	if err == nil {
 		fs.sizes.noteOpen(r, n, in.Flags)
-		r.Reply(fusedev.Bytes(&out))
+		r.ReplySmall(fusedev.Bytes(&out))
 	}
 	return err
 }

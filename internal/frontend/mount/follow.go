@@ -130,6 +130,7 @@ func (ns *names) leasesAbove(n *node) (leases []fsclient.Lease) {
 	}
 	ns.mu.RLock()
 	defer ns.mu.RUnlock()
+	leases = make([]fsclient.Lease, 0, 8)
 	for at := n.parent; at != nil && at.parent != nil; at = at.parent {
 		access, lease := ns.client.CachedAccess(at.ino)
 		if access.Parent != at.parent.ino || at.scattered || len(leases) == unix.PathMax {

@@ -89,7 +89,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		if finalIn != nil {
 			fs.immutables.replyAbsent(r, finalIn)
 		} else {
-			r.Reply(fusedev.Bytes(&fuse.EntryOut{}))
+			r.ReplySmall(fusedev.Bytes(&fuse.EntryOut{}))
 		}
 		return nil
 	}
@@ -156,11 +156,11 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	}
 	fs.saw(trail, at, child.id, barred)
 	out := fs.identity.Generation.entry(child.id, &inode.Attr)
-	above := fs.leasesAbove(child)
+	above, nameLease := fs.leasesAbove(child), found.Lease
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetAttrTimeout(fs.grantAttr(child, lease, above, deadline))
 		if out.SetEntryTimeout(0); nameLeases != nil {
-			out.SetEntryTimeout(fs.grantName(trail, child, at, found.Lease, nameLeases, deadline))
+			out.SetEntryTimeout(fs.grantName(trail, child, at, nameLease, nameLeases, deadline))
 		}
 		return out.AttrTimeout() > 0 || out.EntryTimeout() > 0
 	})

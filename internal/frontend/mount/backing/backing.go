@@ -172,7 +172,7 @@ func (h handler) open(r *fusedev.Request) {
 	if in.Flags&unix.O_ACCMODE != unix.O_WRONLY {
 		out.Fh = h.opts.Mapper.Open(r)
 	}
-	r.Reply(fusedev.Bytes(&out))
+	r.ReplySmall(fusedev.Bytes(&out))
 }
 
 func (h handler) read(r *fusedev.Request) {

@@ -8,7 +8,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -145,7 +144,7 @@ func (g *guard) reply(r *Request, body []byte, setTimeouts func(clock.Instant) b
 		r.Reply(body)
 		return true
 	}
-	r.out = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out)) + uint32(len(body)), Unique: r.Unique}
+	r.setHeader(0, body)
 	err := r.conn.write(Bytes(&r.out.Length), Bytes(g.fired), Bytes(&r.out.Unique), body)
 	return !errors.Is(err, unix.EINVAL)
 }

@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// A worker that finds this many others waiting for requests retires. The kernel wakes waiting workers in turn, so
+	// A worker that finds enough others waiting for requests retires. The kernel wakes waiting workers in turn, so
 	// spare ones cost a lone caller cold caches.
-	maxIdleWorkers = 5
+	minIdleWorkers, maxIdleWorkers = 2, 5
+	// Each time that none was left waiting, one more may wait until the requests' ids have risen by spareFor.
+	spareFor = 256
 
 	trimEvery = 5 * time.Second
 
@@ -71,6 +73,7 @@ type Conn struct {
 	handler            Handler
 	ctx                context.Context
 	idle               atomic.Int32 // workers that wait for a request, or are about to
+	spareUntil         atomic.Int64 // an id of a request
 	replying           atomic.Int32
 	retiring, silenced atomic.Bool
 	workers            sync.WaitGroup
@@ -139,12 +142,14 @@ func (c *Conn) work(r *Request) error {
 		if err := r.receive(); err != nil {
 			return err
 		}
+		id := int64(r.Unique)
 		if c.idle.Add(-1) == 0 {
 			c.addWorker()
+			c.spareUntil.Store(min(max(c.spareUntil.Load(), id)+spareFor, id+(maxIdleWorkers-minIdleWorkers)*spareFor))
 		}
 		c.dispatch(r)
 		r.releaseBuffer()
-		if c.idle.Load() >= maxIdleWorkers {
+		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+spare, maxIdleWorkers) {
 			return nil
 		}
 		c.idle.Add(1)

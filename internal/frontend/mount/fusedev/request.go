@@ -26,7 +26,7 @@ type Request struct {
 	cellAt   int64
 	buf      []byte // in the inbox
 	space    *[MaxIO]byte
-	out      fuse.OutHeader
+	out      reply
 	replayed bool
 	retire   func() // of one that is replayed
 
@@ -39,6 +39,14 @@ type Request struct {
 	ctx     context.Context // serves request after request, until one is given up
 	cancel  context.CancelFunc
 }
+
+// reply has room for a small body right after the header. The kernel pins a page for each separate part of a message.
+type reply struct {
+	fuse.OutHeader
+	body [smallBody]byte
+}
+
+const smallBody = 240
 
 // serving describes the request that a worker is handling.
 type serving struct {
@@ -148,7 +156,17 @@ func (r *Request) Space(size uint32) []byte {
 }
 
 // Reply answers with success.
-func (r *Request) Reply(body []byte) { r.answer(0, body) }
+func (r *Request) Reply(body []byte) {
+	if len(body) <= smallBody {
+		r.ReplySmall(body)
+		return
+	}
+	r.setHeader(0, body)
+	r.checkTaken(r.conn.write(Bytes(&r.out.OutHeader), body))
+}
+
+// ReplySmall is Reply for one of the protocol's structures, which can then stay on the caller's stack.
+func (r *Request) ReplySmall(body []byte) { r.answer(0, body) }
 
 // Fail answers with an error.
 func (r *Request) Fail(errno syscall.Errno) {
@@ -159,9 +177,18 @@ func (r *Request) Fail(errno syscall.Errno) {
 }
 
 func (r *Request) answer(status int32, body []byte) {
-	r.out = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out)) + uint32(len(body)), Status: status, Unique: r.Unique}
-	// ENOENT means that nobody waits for the answer any more.
-	if err := r.conn.write(Bytes(&r.out), body); err != nil && !Gone(err) {
+	r.setHeader(status, body)
+	copy(r.out.body[:len(body)], body)
+	r.checkTaken(r.conn.write(Bytes(&r.out)[:r.out.Length]))
+}
+
+func (r *Request) setHeader(status int32, body []byte) {
+	r.out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out.OutHeader)) + uint32(len(body)), Status: status, Unique: r.Unique}
+}
+
+// checkTaken follows a reply. ENOENT means that nobody waits for it any more.
+func (r *Request) checkTaken(err error) {
+	if err != nil && !Gone(err) {
 		r.conn.log.Error("the kernel refused a reply", "opcode", r.Opcode, "error", err)
 	}
 }

@@ -35,10 +35,11 @@ func (id ID) WaitingCall() (Call, error) {
 		if err != nil {
 			return Call{}, err
 		}
-		words, waited := bytes.Fields(text[:length]), time.Since(start)
-		if len(words) != 1 {
-			return parseCall(words)
-		} else if waited > longestLook {
+		if call, err := parseCall(text[:length]); !errors.Is(err, errRunning) {
+			return call, err
+		}
+		waited := time.Since(start)
+		if waited > longestLook {
 			return Call{}, errRunning
 		}
 		if waited > fallsAsleepIn {
@@ -145,21 +146,24 @@ const x32Call = 1 << 30
 
 // parseCall takes a call's number, its arguments, the stack pointer and the program counter. A worker of io_uring shows
 // the call in which it was started, and no stack.
-func parseCall(words [][]byte) (call Call, _ error) {
+func parseCall(text []byte) (Call, error) {
 	const stack = 1 + 6 // after the number and the arguments
-	if len(words) == 1 {
-		return call, errRunning
+	var words [stack + 2]uint64
+	count := 0
+	for text = bytes.TrimSpace(text); len(text) > 0 && count < len(words); count++ {
+		var word []byte
+		word, text, _ = bytes.Cut(text, []byte(" "))
+		words[count] = number(word, 0)
 	}
-	if len(words) <= stack || number(words[stack], 0) == 0 {
-		return call, errNoCall
+	if count == 1 {
+		return Call{}, errRunning
 	}
-	call.number = number(words[0], 10)
+	if words[stack] == 0 {
+		return Call{}, errNoCall
+	}
 	// A 64-bit program can lie that low too. No 32-bit call with the number of pwritev2 touches a file, and its flag must not be lost.
-	call.narrow = number(words[stack], 0)|number(words[len(words)-1], 0) <= math.MaxUint32 && call.number != unix.SYS_PWRITEV2
-	for i := range call.args {
-		call.args[i] = number(words[1+i], 0)
-	}
-	return call, nil
+	narrow := words[stack]|words[count-1] <= math.MaxUint32 && words[0] != unix.SYS_PWRITEV2
+	return Call{number: words[0], args: [6]uint64(words[1:stack]), narrow: narrow}, nil
 }
 
 var renameCalls = append([]uint64{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, oldRenameCalls...)
