@@ -34,6 +34,7 @@ type disk struct {
 	dir      string
 	capacity int64
 	backlog  *backlog
+	guides   guides
 	close    func()
 	reads    stall.Guard
 	spare    atomic.Int64          // how many more segments may keep a descriptor for reading
@@ -55,9 +56,9 @@ type disk struct {
 	segments map[segmentNumber]*segment
 }
 
-func openDisk(dir string, capacity int64, log *slog.Logger) *disk {
+func openDisk(dir string, capacity, memory int64, log *slog.Logger) *disk {
 	d := &disk{
-		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes),
+		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes), guides: newGuides(capacity, memory),
 		log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
 	}
 	d.spare.Store(descriptorShare())
@@ -169,18 +170,23 @@ func (d *disk) lookUp(name chunk.Name) (r diskRecord, err error) {
 	if x == nil {
 		return r, os.ErrClosed
 	}
-	if r.slots, err = x.slotsOf(hashName(name)); err != nil {
-		return r, err
+	slots, err := x.slotsOf(hashName(name))
+	if slot := slots.own(); err == nil && slot >= 0 {
+		r = d.recordAt(slots.place(slot))
+		r.slots, r.slot = slots, slot
 	}
-	if r.disk, r.slot = d, r.slots.own(); r.slot >= 0 {
-		r.at = r.slots.place(r.slot)
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		if s := d.segments[r.at.segment]; s != nil && int64(r.at.offset)+int64(r.at.length) <= s.size {
-			r.segment = s
-		}
+	return r, err
+}
+
+// recordAt returns a record without its slots, so it cannot be discarded.
+func (d *disk) recordAt(at place) diskRecord {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := diskRecord{disk: d, at: at}
+	if s := d.segments[at.segment]; s != nil && int64(at.offset)+int64(at.length) <= s.size {
+		r.segment = s
 	}
-	return r, nil
+	return r
 }
 
 // use marks the record, so that it is copied forward when its segment goes.

@@ -20,25 +20,46 @@ type diskRead struct {
 // each costs a turn on another goroutine.
 func (d *disk) readBlocks(name chunk.Name, first, count int) (diskRead, bool) {
 	read, err := stall.Read(&d.reads, func() (read diskRead, err error) {
+		if g := d.guides.find(name); g != nil {
+			if read, err = d.recordAt(g.at).blocks(g, first, count); err == nil {
+				return read, nil
+			}
+			d.guides.remove(g)
+		}
 		if read.record, err = d.lookUp(name); read.record.segment == nil {
 			return read, err
 		}
-		read.record.use()
 		length := dataLength(read.record.length())
-		start, end := min(first*chunk.BlockSize, length), min((first+count)*chunk.BlockSize, length)
-		sumsUpTo := func(offset int) int { return length + chunk.StoredSize(offset) - offset }
-		read.blocks = chunk.Summed{First: first, Sums: make([]byte, sumsUpTo(end)-sumsUpTo(start))}
-		read.blocks.Data, read.buffer = wire.Lend(end - start)
-		origin := int64(read.record.at.offset)
-		if err := read.record.segment.read(piece{origin + int64(start), read.blocks.Data}, piece{origin + int64(sumsUpTo(start)), read.blocks.Sums}); err != nil {
+		g := &guide{name, read.record.at, make([]byte, read.record.length()-length)}
+		if err := read.record.segment.read(int64(g.at.offset)+int64(length), g.sums); err != nil {
 			return read, err
 		}
-		return read, read.blocks.Check(name)
+		if read, err = read.record.blocks(g, first, count); err == nil && length > smallChunkBytes {
+			d.guides.add(g)
+		}
+		return read, err
 	})
 	if !d.sound(read.record, err) {
 		return diskRead{}, false
 	}
 	return read, true
+}
+
+// blocks reads and verifies some blocks of the record's chunk, without a deadline.
+func (r diskRecord) blocks(g *guide, first, count int) (diskRead, error) {
+	read := diskRead{record: r}
+	if r.segment == nil {
+		return read, os.ErrNotExist
+	}
+	r.use()
+	length := r.length() - len(g.sums)
+	start, end := min(first*chunk.BlockSize, length), min((first+count)*chunk.BlockSize, length)
+	read.blocks = chunk.Summed{First: first, Sums: g.sums[chunk.StoredSize(start)-start : chunk.StoredSize(end)-end]}
+	read.blocks.Data, read.buffer = wire.Lend(end - start)
+	if err := r.segment.read(int64(r.at.offset)+int64(start), read.blocks.Data); err != nil {
+		return read, err
+	}
+	return read, read.blocks.Check(g.name)
 }
 
 // sound deals with the outcome of finding or reading a record, and reports whether that succeeded.
@@ -57,7 +78,7 @@ func (d *disk) sound(record diskRecord, err error) bool {
 func (r diskRecord) read(from int) []byte {
 	content, err := stall.Read(&r.disk.reads, func() ([]byte, error) {
 		content := make([]byte, r.length()-from)
-		return content, r.segment.read(piece{int64(r.at.offset) + int64(from), content})
+		return content, r.segment.read(int64(r.at.offset)+int64(from), content)
 	})
 	if !r.disk.sound(r, err) {
 		return nil

@@ -17,7 +17,7 @@ import (
 // Chunks travel as payloads, laid out as chunk.Summed.
 var (
 	// readMethod returns blocks of a chunk, which the node fetches if it must.
-	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true}
+	readMethod = wire.Method[readRequest, readReply]{ID: 400, Name: "cache-read", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk, Reads: true, Inline: true}
 	// loadMethod returns once the node has a chunk that is about to be read.
 	loadMethod = wire.Method[chunk.Name, wire.Empty]{ID: 419, Name: "cache-load", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk}
 	// pingMethod tells a node that is slow to fetch from one that is gone.

@@ -85,20 +85,14 @@ func (s *segment) measure() error {
 		return err
 	}
 	count := make([]byte, countSize)
-	if err = s.read(piece{0, count}); err == nil {
+	if err = s.read(0, count); err == nil {
 		s.size, s.records = info.Size(), le.Uint32(count)
 	}
 	return err
 }
 
-// piece is a range of a file, and the buffer for it.
-type piece struct {
-	offset int64
-	into   []byte
-}
-
-// read fills the pieces.
-func (s *segment) read(pieces ...piece) (err error) {
+// read fills a buffer from an offset.
+func (s *segment) read(offset int64, into []byte) (err error) {
 	s.opening.Lock()
 	file := s.reader
 	s.opening.Unlock()
@@ -113,12 +107,8 @@ func (s *segment) read(pieces ...piece) (err error) {
 			}
 		}()
 	}
-	for _, p := range pieces {
-		if _, err := file.ReadAt(p.into, p.offset); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err = file.ReadAt(into, offset)
+	return err
 }
 
 func (s *segment) keepReader(file *os.File) bool {
