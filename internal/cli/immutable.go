@@ -58,6 +58,9 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 				if err != nil {
 					return err
 				}
+				if target, err := tree.WithContext(ctx).Readlink(path); err == nil { // What cannot be undone is not done by way of a link.
+					return fmt.Errorf("%q is a symbolic link to %q: give the path that it leads to", path, target)
+				}
 				ctx, stop := context.WithCancel(ctx)
 				defer stop()
 				go func() {

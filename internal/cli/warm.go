@@ -28,8 +28,8 @@ func warmCommand() *cobra.Command {
 		Short: "Load files and folders into the cluster's caches before a job",
 		Long: `Load files and folders into the cluster's caches before a job.
 
-A path is either inside a mount on this machine, or starts at the file system's root. Symbolic links below it are not
-followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.
+A path is either inside a mount on this machine, or starts at the file system's root. It may lead into /.snapshots/NAME.
+Symbolic links below it are not followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.
 
 Each file is cached once, and any zone can read it from there. With --zone, each of those zones gets its own copy.`,
 		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",

@@ -49,9 +49,15 @@ func TestAnImmutableTreeRefusesEveryChange(t *testing.T) {
 	a.write("app/lib/file", "bytes")
 	a.write("outside", "")
 	older := b.open("app/lib/file", os.O_RDWR)
+	must(t, os.Symlink("outside", a.path("latest")))
+	said, _ := exec.Command(program, "immutable", a.path("latest"), "--dir", filepath.Join(scratch, "cluster")).CombinedOutput()
+	if !strings.Contains(string(said), "is a symbolic link") || a.isImmutable("outside") {
+		t.Errorf("a link was followed: %s", said)
+	}
 	a.makeImmutable("app")
 	a.makeImmutable("app")
 	file := b.path("app/lib/file")
+	_, unnamed := unix.Open(b.path("app/lib"), unix.O_TMPFILE|unix.O_WRONLY, 0o644)
 	_, written := older.WriteAt([]byte("x"), 0)
 	for what, err := range map[string]error{
 		"write": written, "ftruncate": older.Truncate(0), "fallocate": unix.Fallocate(int(older.Fd()), 0, 0, 100),
@@ -59,7 +65,7 @@ func TestAnImmutableTreeRefusesEveryChange(t *testing.T) {
 		"chmod": os.Chmod(file, 0o600), "chown": os.Chown(b.path("app/lib"), 1, 1), "utimes": os.Chtimes(file, time.Now(), time.Now()),
 		"setxattr": unix.Setxattr(file, "user.a", nil, 0), "link": os.Link(file, b.path("link")), "unlink": unix.Unlink(file),
 		"create": os.WriteFile(b.path("app/new"), nil, 0o644), "mkdir": os.Mkdir(b.path("app/lib/new"), 0o755), "rmdir": unix.Rmdir(b.path("app/empty")),
-		"rename out": b.rename("app/lib", "lib"), "rename in": b.rename("outside", "app/lib/file"),
+		"O_TMPFILE": unnamed, "rename out": b.rename("app/lib", "lib"), "rename in": b.rename("outside", "app/lib/file"),
 	} {
 		if !errors.Is(err, unix.EPERM) {
 			t.Errorf("%s gives %v", what, err)

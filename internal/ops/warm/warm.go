@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
@@ -84,12 +85,13 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	// The paths that lead nowhere are reported at the end, so that one outdated line does not cost a job its whole list.
 	var resolving errgroup.Group
 	resolving.SetLimit(entriesAtOnce)
-	tops, failures := make([]fsop.DirEntry, len(paths)), make([]error, len(paths))
+	tops, failures := make([]item, len(paths)), make([]error, len(paths))
 	for i, name := range paths {
 		resolving.Go(func() error {
-			tops[i].Name = path.Join("/", name)
-			if tops[i].Entry, failures[i] = w.resolve(ctx, tops[i].Name); failures[i] != nil {
-				failures[i] = fmt.Errorf("%q: %w", tops[i].Name, failures[i])
+			name := path.Join("/", name)
+			tops[i], failures[i] = w.resolve(ctx, name)
+			if tops[i].Name = name; failures[i] != nil {
+				failures[i] = fmt.Errorf("%q: %w", name, failures[i])
 			}
 			return ctx.Err()
 		})
@@ -100,48 +102,56 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxNamed {
 		failures = append(failures[:maxNamed], fmt.Errorf("and %d more paths", len(failures)-maxNamed))
 	}
-	slices.SortFunc(tops, func(a, b fsop.DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
-	tops = slices.CompactFunc(tops, func(a, b fsop.DirEntry) bool { return a.Ino == b.Ino })
+	slices.SortFunc(tops, byAge)
+	tops = slices.CompactFunc(tops, func(a, b item) bool { return byAge(a, b) == 0 })
 	w.group, ctx = errgroup.WithContext(ctx)
 	w.group.Go(func() error { return w.visitAll(ctx, "/", tops) })
 	err := cmp.Or(w.group.Wait(), errors.Join(failures...))
 	return w.progress, err
 }
 
-func ask[Req, Resp any](ctx context.Context, w *warmer, method wire.Method[Req, Resp], ino ident.Ino, req *Req) (*Resp, error) {
-	return route.Call(ctx, w.Router, w.Client, method, ino.Shard(), req)
+func byAge(a, b item) int {
+	return cmp.Or(cmp.Compare(a.Ino, b.Ino), cmp.Compare(a.snapshot, b.snapshot))
 }
 
+// errNoSnapshotNamed is for the folder of the snapshots itself.
+var errNoSnapshotNamed = fmt.Errorf("name one snapshot, as in /%s/NAME/PATH", fsop.SnapshotsDir)
+
 // resolve takes a clean path from the root.
-func (w *warmer) resolve(ctx context.Context, name string) (fsop.Entry, error) {
+func (w *warmer) resolve(ctx context.Context, name string) (item, error) {
+	live := tree{Options: &w.Options}
 	if name == "/" {
-		return fsop.Entry{Ino: w.Client.Root(), Type: syscall.S_IFDIR}, nil
+		return live.root(), nil
 	}
 	dir, err := w.resolveFolder(ctx, path.Dir(name))
-	if err != nil {
-		return fsop.Entry{}, err
+	if errors.Is(err, errNoSnapshotNamed) {
+		return live.snapshotRoot(ctx, path.Base(name))
+	} else if err != nil {
+		return item{}, err
 	}
-	reply, err := ask(ctx, w, fsop.Lookup, dir.Ino, &fsop.LookupRequest{Dir: dir.Ino, Name: path.Base(name)})
+	found, err := dir.lookup(ctx, path.Base(name))
 	switch {
 	case err != nil:
-		return fsop.Entry{}, err
-	case reply.Entry.Ino == 0:
-		return fsop.Entry{}, fmt.Errorf("%w: give a path from the file system's root, or one inside a mount", syscall.ENOENT)
-	case reply.Entry.Type == syscall.S_IFLNK:
-		return fsop.Entry{}, fmt.Errorf("%s is a symbolic link: give the path that it leads to", path.Base(name))
+		return item{}, err
+	case found.Ino == 0 && name == "/"+fsop.SnapshotsDir && level.Snapshots.Open(w.Router.Table().Level):
+		return item{}, errNoSnapshotNamed
+	case found.Ino == 0:
+		return item{}, fmt.Errorf("%w: give a path from the file system's root, or one inside a mount", syscall.ENOENT)
+	case found.Type == syscall.S_IFLNK:
+		return item{}, fmt.Errorf("%s is a symbolic link: give the path that it leads to", path.Base(name))
 	}
-	return reply.Entry, nil
+	return found, nil
 }
 
 // folder is the result of resolving a path, once done is closed.
 type folder struct {
 	done  chan struct{}
-	entry fsop.Entry
+	entry item
 	err   error
 }
 
 // resolveFolder looks each path up once.
-func (w *warmer) resolveFolder(ctx context.Context, name string) (fsop.Entry, error) {
+func (w *warmer) resolveFolder(ctx context.Context, name string) (item, error) {
 	found, known := w.folders.LoadOrStore(name, &folder{done: make(chan struct{})})
 	f := found.(*folder)
 	if !known {
@@ -176,8 +186,8 @@ func (w *warmer) tolerate(name string, err error) error {
 
 // visitAll takes entries in the order in which they were made, which is about that of their packs. Each gets a
 // goroutine while there is room for one.
-func (w *warmer) visitAll(ctx context.Context, dir string, entries []fsop.DirEntry) error {
-	slices.SortFunc(entries, func(a, b fsop.DirEntry) int { return cmp.Compare(a.Ino, b.Ino) })
+func (w *warmer) visitAll(ctx context.Context, dir string, entries []item) error {
+	slices.SortFunc(entries, byAge)
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name)
 		visit := func() error { return w.tolerate(name, w.visit(ctx, name, entry)) }
@@ -196,33 +206,31 @@ func (w *warmer) visitAll(ctx context.Context, dir string, entries []fsop.DirEnt
 	return nil
 }
 
-func (w *warmer) visit(ctx context.Context, name string, entry fsop.DirEntry) error {
+func (w *warmer) visit(ctx context.Context, name string, entry item) error {
 	if entry.Type == syscall.S_IFREG {
 		return w.load(ctx, name, entry)
 	}
-	for req, more := (fsop.ListRequest{Dir: entry.Ino, Inodes: true}), entry.Type == syscall.S_IFDIR; more; {
-		page, err := ask(ctx, w, fsop.List, entry.Ino, &req)
+	for after, more := fsop.Cookie(0), entry.Type == syscall.S_IFDIR; more; more = after != 0 {
+		page, next, err := entry.list(ctx, after)
 		if err != nil {
 			return err
 		}
-		if more = page.More; more {
-			req.After = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
+		items := make([]item, len(page))
+		for i := range page {
+			items[i] = item{page[i], entry.tree}
 		}
-		if err := w.visitAll(ctx, name, page.Entries); err != nil {
+		if err := w.visitAll(ctx, name, items); err != nil {
 			return err
 		}
+		after = next
 	}
 	return nil
 }
 
-func (w *warmer) load(ctx context.Context, name string, entry fsop.DirEntry) error {
-	file := entry.Inode
-	if file == nil {
-		reply, err := ask(ctx, w, fsop.Stat, entry.Ino, &fsop.InodeRequest{Ino: entry.Ino})
-		if err != nil {
-			return err
-		}
-		file = &reply.Inode
+func (w *warmer) load(ctx context.Context, name string, entry item) error {
+	file, err := entry.stat(ctx)
+	if err != nil {
+		return err
 	}
 	w.update(func(p *Progress) { p.Files, p.FoundBytes = p.Files+1, p.FoundBytes+int64(file.Allocated) })
 	for page, chunks, left := uint64(1), file.Chunks, int64(file.Allocated); ; page++ {
@@ -235,11 +243,9 @@ func (w *warmer) load(ctx context.Context, name string, entry fsop.DirEntry) err
 		if left <= 0 || page*fsop.ChunksPerPage*chunk.Size >= file.Size {
 			return nil
 		}
-		reply, err := ask(ctx, w, fsop.Chunks, file.Ino, &fsop.ChunksRequest{Ino: file.Ino, Page: page})
-		if err != nil {
+		if chunks, err = entry.chunks(ctx, page); err != nil {
 			return err
 		}
-		chunks = reply.Chunks
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/warm"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -95,6 +96,31 @@ func TestAWarmedTreeIsReadWithoutTheBucket(t *testing.T) {
 		}
 		if misses := objectGets() + borrowed() - before; misses > 0 {
 			t.Errorf("%d reads missed in a warmed zone", misses)
+		}
+	})
+}
+
+func TestASnapshotIsWarmedAsItWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Seed: 1}))
+		defer cluster.Close()
+		c, operator := must(cluster.Client(ctx, "writer", "a")), cluster.Admin()
+		dir := must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: "show", Mode: syscall.S_IFDIR | 0o755})).Ino
+		file := c.Open(must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: dir, Name: "sparse", Mode: syscall.S_IFREG | 0o644})).Ino)
+		must(file.Write(ctx, fsop.User{}, make([]byte, 1000), 3<<30))
+		check(operator.CreateSnapshot(ctx, "monday", func(admin.Progress) {}))
+		must(file.Write(ctx, fsop.User{}, make([]byte, 2000), 3<<30))
+
+		options := warm.Options{Client: operator.Client, Router: must(operator.Router(ctx))}
+		defer options.Router.Close()
+		if done := must(warm.Trees(ctx, options, "/.snapshots/monday/show", "/show")); done.Files != 2 || done.LoadedBytes != 3000 {
+			t.Errorf("warming both versions gives %+v", done)
+		}
+		for _, name := range []string{"/.snapshots", "/.snapshots/tuesday", "/.snapshots/monday/missing"} {
+			if _, err := warm.Trees(ctx, options, name); err == nil {
+				t.Errorf("%s is taken for a path", name)
+			}
 		}
 	})
 }

@@ -154,7 +154,7 @@ func (p *planner) placeFor(c *fsop.Create) (*place, error) {
 	case !p.user.May(&dir.Attr, unix.W_OK|unix.X_OK):
 		return nil, syscall.EACCES
 	}
-	return &place{dir: dir.Attr}, nil
+	return &place{dir: dir.Attr}, mayAlter(&dir.Attr, fsop.FixedContents)
 }
 
 func (p *planner) create(c *fsop.Create) ([]Step, error) {
