@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -74,4 +75,20 @@ func TestAReaderDoesWithoutItsZonesReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFrameThatWasFlushedInMidWriteIsReadWithoutTheBucket(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		f.check(f.cluster.Admin().Flush(t.Context(), nil))
+		copy(f.data, "the header is written last")
+		_, err := f.writer.Write(t.Context(), fsop.User{}, f.data[:1000], 0)
+		f.check(err)
+		f.check(f.cluster.Admin().Flush(t.Context(), nil))
+		f.readAll(f.reader())
+		for _, name := range f.cluster.Names("nodes") {
+			if fetched := f.cluster.Joined(name).Stats().Cache.FromBucket; fetched > 0 {
+				t.Errorf("%s fetched %d chunks or layers from the bucket", name, fetched)
+			}
+		}
+	})
 }

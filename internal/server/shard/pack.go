@@ -93,15 +93,16 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 			return nil, err
 		}
 	}
-	// The copies for the caches would take as much of a link as the PUT.
-	if !o.host.Journal.Congested() && o.tiering.drainWaitsSince.Load() == 0 && !exodus(o).underWay() {
-		o.offerToCache(pack, recipes)
-	}
+	o.offerToCache(pack, recipes, false)
 	made := make([]*namespace.Recipe, len(recipes))
 	for i, recipe := range recipes {
 		made[i], recipe.Scarred = recipe.Recipe, len(recipe.unread) > 0
 	}
-	return append(rest, chunks...), o.storePack(ctx, pack, made...)
+	err := o.storePack(ctx, pack, made...)
+	if err == nil {
+		o.offerToCache(pack, recipes, true)
+	}
+	return append(rest, chunks...), err
 }
 
 // packRecipe is a chunk or a layer on its way into a pack.
@@ -159,11 +160,14 @@ func (o flusher) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack
 }
 
 // offerToCache sends the chunks to the caches while the pack is on its way to the bucket. Otherwise a reader who came just
-// after the commit would go to the bucket. It sends no layer, since a layer's name stands for these bytes only once they are
-// committed.
-func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe) {
+// after the commit would go to the bucket. A layer's name stands for these bytes only once they are committed, so the layers
+// are sent then.
+func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe, committed bool) {
+	if o.host.Journal.Congested() || o.tiering.drainWaitsSince.Load() != 0 || exodus(o).underWay() {
+		return // The copies would take as much of a link as the PUT.
+	}
 	for i, entry := range pack.Entries() {
-		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !recipes[i].past && !entry.Name.IsLayer() {
+		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !recipes[i].past && entry.Name.IsLayer() == committed {
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}
