@@ -83,7 +83,7 @@ func (w *warmer) keepWarm() {
 			most = 0
 		case most == 0 || time.Since(hadManyAt) >= shrunkFor:
 			stopLoading()
-			stopLoading, most = w.startLoading(), nodes
+			stopLoading, most = w.startLoading(most > 0), nodes
 		default:
 			most = max(most, nodes)
 		}
@@ -100,9 +100,9 @@ func (w *warmer) census() (nodes int, caching bool) {
 	return nodes, caching
 }
 
-func (w *warmer) startLoading() (stop func()) {
+func (w *warmer) startLoading(afterShrink bool) (stop func()) {
 	ctx, stop := context.WithCancel(w.ctx)
-	w.running.Go(func() { w.load(ctx, w.recall(ctx)) })
+	w.running.Go(func() { w.load(ctx, w.recall(ctx), afterShrink) })
 	return stop
 }
 
@@ -148,8 +148,9 @@ func insist(ctx context.Context, request func() error) {
 	}
 }
 
-// load makes sure of as many of the chunks as the cache has room for, in order.
-func (w *warmer) load(ctx context.Context, chunks []hotChunk) {
+// load makes sure of as many of the chunks as the cache has room for, in order. After a shrink this node's link carries the
+// work of those that have left, so the loading shares the pace of their pushes.
+func (w *warmer) load(ctx context.Context, chunks []hotChunk, afterShrink bool) {
 	began, room := time.Now(), w.local.room()
 	var kept, loaded atomic.Int64 // bytes; a chunk that is on its way counts as a full one that is kept
 	var loading sync.WaitGroup
@@ -159,7 +160,7 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk) {
 				break
 			}
 		}
-		if w.unhurried.begin(ctx) != nil {
+		if afterShrink && w.inherit.receiving.Wait(ctx) != nil || w.unhurried.begin(ctx) != nil {
 			break
 		}
 		kept.Add(chunk.Size)
@@ -168,6 +169,9 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk) {
 			size, fetched := w.ensure(ctx, c.name)
 			if kept.Add(int64(size - chunk.Size)); fetched {
 				loaded.Add(int64(size))
+			}
+			if fetched && afterShrink {
+				w.inherit.receiving.ReserveN(time.Now(), size)
 			}
 		})
 	}
