@@ -29,7 +29,7 @@ const retryAfter = 2 * time.Second
 
 // keepMount is the process that `shoal mount` starts as. It holds what must outlast a serving process: the ports, the log,
 // and the ties to systemd and to a local cluster. logPath is empty unless the mount is detached.
-func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string) (err error) {
+func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string, keepTrying bool) (err error) {
 	restarts, hangups := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(restarts, syscall.SIGUSR1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -62,7 +62,8 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string) (err error) {
 	}
 	leave := func() error { return nil }
 	if logPath != "" {
-		if leave, err = prepareToLeave(d, logPath, hangups); err != nil {
+		restarted := opts.Manager != nil && !awaited
+		if leave, err = prepareToLeave(d, logPath, keepTrying || restarted, hangups); err != nil {
 			return err
 		}
 	}
@@ -148,12 +149,17 @@ func (d *daemon) listenForServers(inherited map[string]*os.File) (map[string]*os
 }
 
 // prepareToLeave returns the function that detaches the mount. From then on each SIGHUP starts the log's file anew.
-func prepareToLeave(d *daemon, logPath string, hangups <-chan os.Signal) (leave func() error, err error) {
+// An unattended mount goes on without a log that it cannot open, since its jobs need the tree more.
+func prepareToLeave(d *daemon, logPath string, unattended bool, hangups <-chan os.Signal) (leave func() error, err error) {
 	if logPath, err = filepath.Abs(logPath); err != nil {
 		return nil, err
 	}
 	open := func() (*os.File, error) { return os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640) }
 	log, err := open()
+	if err != nil && unattended {
+		d.log.Warn("the log is discarded: mend its file, and send SIGHUP", "error", err, "pid", os.Getpid())
+		log, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: choose another --log-file", err)
 	}

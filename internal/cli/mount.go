@@ -69,11 +69,11 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 				link.End(takeOverMount(cmd, &d, &target, o)) // the keeper prints the error
 				return nil
 			case !background:
-				return keepMount(cmd, &d, args[0], "")
+				return keepMount(cmd, &d, args[0], "", keepTrying)
 			case isFirstProcess():
 				return detach(cmd, args[0])
 			}
-			return keepMount(cmd, &d, args[0], logPath)
+			return keepMount(cmd, &d, args[0], logPath, keepTrying)
 		},
 	}
 	flags := cmd.Flags()
