@@ -115,6 +115,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [A mount that outlives its process](keeper.md)
 - [systemd as the last holder of a mount](systemd-store.md)
 - [Keeping jobs off the bare folder](bare-folder.md)
+- [Settings for Samba and Ganesha](gateways.md)
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md)
 - [Importing and exporting a tree](import.md)
 

@@ -22,6 +22,7 @@ contents:
   - { src: dist/stage/completion.zsh, dst: /usr/share/zsh/site-functions/_shoal, packager: rpm }
   - { src: packaging/alerts.yml, dst: /usr/share/shoal/alerts.yml }
   - { src: packaging/dashboard.json, dst: /usr/share/shoal/dashboard.json }
+  - { src: packaging/*.conf, dst: /usr/share/shoal/ }
   - { src: packaging/ec2-node, dst: /usr/share/shoal/ec2-node, file_info: { mode: 0o755 } }
   - { src: docs, dst: /usr/share/doc/shoal/docs, type: tree }
   - { src: README.md, dst: /usr/share/doc/shoal/README.md }
