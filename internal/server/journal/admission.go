@@ -142,20 +142,17 @@ type admission struct {
 	nextTurn [lanes]map[ident.Client]int64
 	lastTurn [lanes]int64
 	scans    uint64
-	hurry    laneBytes // from hurryFor, during a scan
 	timer    *time.Timer
 	due      clock.Instant // when the timer fires, or zero
 }
 
 type ticket struct {
-	log    *Log
-	bytes  int64
-	turn   int64
-	queued clock.Instant // or zero
-	// waitedBefore stands for the time that a repeated change has spent on its earlier tries.
-	waitedBefore time.Duration
-	admitted     chan struct{}
-	released     atomic.Bool
+	log      *Log
+	bytes    int64
+	turn     int64
+	queued   clock.Instant // or zero
+	admitted chan struct{}
+	released atomic.Bool
 }
 
 func laneOf(bytes int64) int {
@@ -245,8 +242,6 @@ func (a *admission) enter(t *ticket, from ident.Client) bool {
 	t.turn = max(a.nextTurn[lane][from], a.lastTurn[lane])
 	if from != 0 { // the owners' own records go first, since a transaction holds others back while it waits
 		a.nextTurn[lane][from] = t.turn + t.bytes
-	} else {
-		t.waitedBefore = clock.LeaseTerm
 	}
 	a.queue = slices.Insert(a.queue, sort.Search(len(a.queue), func(i int) bool { return a.queue[i].turn > t.turn }), t)
 	a.queued.Add(1)
@@ -280,8 +275,6 @@ func (a *admission) reconsider() {
 // scan admits what it can, in turn. A ticket that must wait holds back none on other volumes.
 func (a *admission) scan(now clock.Instant) {
 	a.scans++
-	a.hurry[largeLane] = hurryFor(a.queue, now)
-	defer clear(a.hurry[:])
 	a.queue = slices.DeleteFunc(a.queue, func(t *ticket) bool {
 		if blockedIn := &t.log.blockedIn[laneOf(t.bytes)]; *blockedIn == a.scans || !a.admit(t, now) {
 			*blockedIn = a.scans
@@ -314,10 +307,8 @@ func (a *admission) admit(t *ticket, now clock.Instant) bool {
 			}
 			window, paced = r.window(), max(paced, p.lastPaced[lane].paidAt(r))
 		}
-		if p.owed.Load() < window<<lane && !f.refused.Load() && f.keepsUp(lane, a.hurry[lane], now) {
-			if open++; a.hurry[lane] > 0 {
-				p.hurriedUntil.Store(int64(now.Add(backlogTime)))
-			}
+		if p.owed.Load() < window<<lane && !f.refused.Load() && f.keepsUp(lane, now) {
+			open++
 		}
 	}
 	if open < config.CommitZones || t.awaitsLaggard(now) {

@@ -100,10 +100,10 @@ func (b *backlog) decay(now clock.Instant) {
 	b.recent, b.asOf = [lanes]float64{b.recent[largeLane] * kept, b.recent[smallLane] * kept}, now
 }
 
-// keepsUp reports whether the replica would acknowledge another record of the lane soon, but for slack bytes. It needs no lock.
-func (f *follower) keepsUp(lane int, slack int64, now clock.Instant) bool {
+// keepsUp reports whether the replica would acknowledge another record of the lane soon. It needs no lock.
+func (f *follower) keepsUp(lane int, now clock.Instant) bool {
 	b := &f.peer.backlog
-	return b.allows(lane, b.bytes[lane].Load()+f.stuckBytes[lane].Load()-slack, now)
+	return b.allows(lane, b.bytes[lane].Load()+f.stuckBytes[lane].Load(), now)
 }
 
 // allows reports whether the volume would soon acknowledge so many bytes of a lane.
@@ -125,7 +125,7 @@ func (l *Log) leavesBehind(now clock.Instant) bool {
 	usual := inTwoZones(l.followers, func(f *follower) float64 { return f.peer.backlog.speed(now) })
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
 		working := !f.refused.Load() && !f.peer.silent.Load() && f.stuckBytes[largeLane].Load() == 0
-		return working && !f.keepsUp(largeLane, 0, now) && f.peer.backlog.speed(now)*slowerBy > usual
+		return working && !f.keepsUp(largeLane, now) && f.peer.backlog.speed(now)*slowerBy > usual
 	})
 }
 

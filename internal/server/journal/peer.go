@@ -57,7 +57,6 @@ type peer struct {
 	beats       atomic.Uint64
 	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
 	shunnedUntil atomic.Int64
-	hurriedUntil atomic.Int64              // the clock.Instant before which it gets further connections even if it lags
 	due          atomic.Int64              // the clock.Instant by which the volume should be empty, or zero
 	lastPaced    [lanes]charge             // guarded by admission.mu
 	ahead        atomic.Pointer[sentAhead] // or nil

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
@@ -93,8 +92,7 @@ func (f *follower) route() int {
 // connection, since that would only take more of its link from its own clients.
 func (p *peer) heavyRoute() int {
 	_, all := p.inFlight(firstHeavy)
-	now := p.service.clock.Now()
-	lags := !p.backlog.allows(largeLane, all, now) && now >= clock.Instant(p.hurriedUntil.Load())
+	lags := !p.backlog.allows(largeLane, all, p.service.clock.Now())
 	best, least := firstHeavy, int64(math.MaxInt64)
 	for route := firstHeavy; route < routes && least >= spillFrom; route++ {
 		if bytes := p.routes[route].bytesInFlight.Load(); bytes < least && (bytes > 0 || !lags) {
