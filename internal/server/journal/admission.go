@@ -151,6 +151,7 @@ type ticket struct {
 	bytes    int64
 	turn     int64
 	queued   clock.Instant // or zero
+	first    bool          // it is the owner's own record, or a change that has had its wait
 	admitted chan struct{}
 	released atomic.Bool
 }
@@ -179,7 +180,7 @@ func (a *admission) waiting() map[*peer]int64 {
 // appended or given up. Records appended without Admit use the volumes' reserve, and must be those that empty them.
 func (l *Log) Admit(ctx context.Context, from ident.Client, bytes int) (release func(), err error) {
 	a := &l.service.admission
-	t := &ticket{log: l, bytes: int64(bytes) + volume.Record{}.Size()}
+	t := &ticket{log: l, bytes: int64(bytes) + volume.Record{}.Size(), first: from == 0}
 	if !a.enter(t, from) {
 		select {
 		case <-t.admitted:
@@ -288,9 +289,10 @@ func (a *admission) scan(now clock.Instant) {
 }
 
 // awaitsLaggard reports whether a change should wait for the slowest of its replicas too. It does not for long, since a
-// node that is left alone in its zone may be unable to keep up with the others.
+// node that is left alone in its zone may be unable to keep up with the others. A repeated change does not wait again: each
+// wait could outlast the deadline that it has just renewed.
 func (t *ticket) awaitsLaggard(now clock.Instant) bool {
-	patient := t.queued == 0 || now.Sub(t.queued) < laggardPatience
+	patient := !t.first && (t.queued == 0 || now.Sub(t.queued) < laggardPatience)
 	return laneOf(t.bytes) == largeLane && patient && t.log.service.Congested() && t.log.leavesBehind(now)
 }
 

@@ -77,3 +77,19 @@ func TestATakeoverHearsAReplicaWhoseEverySyncIsSlow(t *testing.T) {
 		w.check(w.holds(w.takeover("o1", spares), "x"))
 	})
 }
+
+func TestOnlyANewChangeWaitsForItsThirdReplica(t *testing.T) {
+	t.Parallel()
+	setup{nodes: replicas}.run(t, func(w *world) {
+		l := w.takeover("r0", replicas)
+		now, lagging := l.service.clock.Now(), &l.followers[0].peer.backlog
+		l.service.congestedUntil.Store(int64(now.Add(time.Minute)))
+		lagging.acknowledged(laneBytes{largeLane: volume.MaxPayload}, now)
+		lagging.add(largeLane, 8*volume.MaxPayload, l.service.clock)
+		const fresh, repeated = 1, 0
+		if _, err := l.Admit(w.within(laggardPatience/2), fresh, volume.MaxPayload); err == nil {
+			t.Error("a new change did not wait")
+		}
+		must(l.Admit(w.within(laggardPatience/2), repeated, volume.MaxPayload))()
+	})
+}
