@@ -62,7 +62,7 @@ func (s *Service) fetchLocal(req *fetchRequest) (stretch, error) {
 	_, durable := s.volume.State(stream)
 	got := stretch{floor: durable.Floor, first: max(req.First, durable.Floor+1)}
 	err, budget := error(nil), maxFetchBytes.Cap(req.Bytes)
-	for pos := got.first; pos <= req.Last && budget > 0 && !maxBatchRecords.Reached(len(got.records)); pos++ {
+	for pos := got.first; pos <= req.Last && budget > 0 && !maxBatchRecords.Reached(len(got.records)); pos = req.after(pos) {
 		var record volume.Record
 		if record, err = s.volume.Read(stream, pos, volume.Parts(req.HeaderOnly)); err != nil {
 			break
@@ -233,6 +233,9 @@ func (s *Service) fetchFrom(ctx context.Context, from ident.Volume, req fetchReq
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	method := fetchMethod
+	if len(req.Then) > 0 {
+		method = pickMethod
+	}
 	if req.vital {
 		method.Lane = wire.Bulk
 	}

@@ -217,6 +217,8 @@ type fetchRequest struct {
 	// Bytes is the size at which the answer stops taking records.
 	Bytes      int64
 	HeaderOnly bool
+	// Then has the positions to follow First, in place of all up to Last. Only pickMethod carries it.
+	Then []ident.Pos
 	// vital keeps a fetch that clients wait for from queueing behind copies.
 	vital bool `msg:"-"`
 }

@@ -685,8 +685,8 @@ func (z *fetchAnswer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Envelope.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Envelope")
@@ -709,6 +709,14 @@ func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.HeaderOnly)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Then)))
+	for za0001 := range z.Then {
+		o, err = z.Then[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Then", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -769,6 +777,31 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Then")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Then) >= int(zb0002) {
+			z.Then = (z.Then)[:zb0002]
+		} else {
+			z.Then = make([]ident.Pos, zb0002)
+		}
+		for za0001 := range z.Then {
+			bts, err = z.Then[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Then", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -783,7 +816,10 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fetchRequest) Msgsize() (s int) {
-	s = 1 + z.Envelope.Msgsize() + z.Segment.Msgsize() + z.First.Msgsize() + z.Last.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Envelope.Msgsize() + z.Segment.Msgsize() + z.First.Msgsize() + z.Last.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Then {
+		s += z.Then[za0001].Msgsize()
+	}
 	return
 }
 

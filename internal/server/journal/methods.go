@@ -15,6 +15,7 @@ var (
 	heartbeatMethod = wire.Method[offerBatch, answerBatch]{ID: 501, Name: "journal.Heartbeat", Lane: wire.Control, Role: creds.Node, Inline: true}
 	sealMethod      = wire.Method[sealRequest, sealAnswer]{ID: 502, Name: "journal.Seal", Lane: wire.Control, Role: creds.Node}
 	fetchMethod     = wire.Method[fetchRequest, fetchAnswer]{ID: 503, Name: "journal.Fetch", Lane: wire.Background, Role: creds.Node}
+	pickMethod      = wire.Method[fetchRequest, fetchAnswer]{ID: 508, Name: "journal.Pick", Lane: wire.Background, Role: creds.Node}
 )
 
 // maxBatchRecords bounds the records in one message.

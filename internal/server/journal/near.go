@@ -16,13 +16,13 @@ func (l *Log) SegmentOf(pos ident.Pos) (ident.Epoch, error) {
 	return req.Segment.Epoch, err
 }
 
-// ReplicaIn returns the address of a responsive node of another zone that should have a committed record, or "".
+// ReplicaIn returns the address of a responsive node in a zone that should have a committed record, or "". It is never this one's.
 func (l *Log) ReplicaIn(zone ident.Zone, pos ident.Pos) string {
 	s := l.service
 	req, err := l.locate(pos)
 	v := s.view.Load()
 	segment := v.Segment(req.Segment)
-	if err != nil || segment == nil || zone == s.options.Zone {
+	if err != nil || segment == nil || zone == s.options.Zone && s.hasAll(segment) {
 		return ""
 	}
 	s.mu.Lock()

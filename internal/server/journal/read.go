@@ -50,14 +50,11 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 			}
 			return records[0].Payload, nil
 		}
-		select {
-		case s.payloadTurn <- struct{}{}:
-			release := sync.OnceFunc(func() { <-s.payloadTurn })
-			defer release()
-			defer time.AfterFunc(catchUpTimeout, release).Stop() // Its replicas may be away.
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		release, err := takeTurn(ctx, s.payloadTurn)
+		if err != nil {
+			return nil, err
 		}
+		defer release()
 	}
 	req.Bytes = readAheadBytes
 	record, err := s.readAhead.read(ctx, shard, pos, func(before ident.Pos) ([]volume.Record, error) {
@@ -65,6 +62,18 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 		return s.fetch(ctx, req)
 	})
 	return record.Payload, err
+}
+
+// takeTurn waits for room among some fetches. One that takes long loses its turn, since its replicas may be away.
+func takeTurn(ctx context.Context, turns chan struct{}) (release func(), _ error) {
+	select {
+	case turns <- struct{}{}:
+		free := sync.OnceFunc(func() { <-turns })
+		overdue := time.AfterFunc(catchUpTimeout, free)
+		return func() { overdue.Stop(); free() }, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // Replay calls fn for each record after the last checkpoint, in order. Call it before the first Append.

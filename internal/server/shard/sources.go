@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 const (
 	// sourcesAtOnce bounds the sources that are fetched side by side for one chunk.
 	sourcesAtOnce = 8
+	// mostPicked bounds the records that are named in one request to another node.
+	mostPicked = 128
 
 	// staleTries is how often a read must miss the same source, which each fresh recipe has named, before that is damage.
 	staleTries = 5
@@ -70,8 +73,8 @@ func (o *owner) untilFound(read func(first bool) error) error {
 	defer o.keepObjects()()
 	var last missingSource
 	for misses := 0; wire.Is(err, wire.Stale); err = read(false) {
-		if missing, _ := errors.AsType[missingError](err); missing.missingSource != last {
-			last, misses = missing.missingSource, 0
+		if missed, _ := errors.AsType[missingError](err); missed.missingSource != last {
+			last, misses = missed.missingSource, 0
 		}
 		if misses++; misses == staleTries {
 			return wire.Errorf(wire.Corrupt, "data is missing from where the shard's state says it is: %v", err)
@@ -147,8 +150,7 @@ func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetch
 	if slices.ContainsFunc(recipe.Spans, func(span namespace.Span) bool { return span.Lost }) {
 		return wire.Errorf(wire.Corrupt, "part of %v is lost: every journal's copy of it was damaged", recipe.Name)
 	}
-	fill := func(spans []namespace.Span) (err error) {
-		source, found := fetched[spans[0].Record]
+	fill := func(spans []namespace.Span, source []byte, found bool) (err error) {
 		if !found {
 			if source, err = o.source(ctx, recipe, spans[0].Record); err != nil {
 				return err
@@ -164,18 +166,62 @@ func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetch
 	}
 	var group errgroup.Group
 	group.SetLimit(sourcesAtOnce)
+	var picked [][]byte                        // the sources of the next spans
 	for rest := recipe.Spans; len(rest) > 0; { // The oldest span goes first, because the journal reads ahead that way.
-		n := len(rest) - 1
-		for n > 0 && rest[n-1].Record == rest[n].Record {
-			n--
+		later, spans := cutOldest(rest)
+		source, found := fetched[spans[0].Record]
+		if len(spans) == len(recipe.Spans) {
+			return fill(spans, source, found)
 		}
-		spans := rest[n:]
-		if rest = rest[:n]; len(spans) == len(recipe.Spans) {
-			return fill(spans)
+		if len(picked) == 0 {
+			var err error
+			if picked, err = o.pick(ctx, recipe, rest); err != nil {
+				return cmp.Or(group.Wait(), err)
+			}
 		}
-		group.Go(func() error { return fill(spans) })
+		if rest = later; len(picked) > 0 {
+			source, found, picked = picked[0], true, picked[1:]
+		}
+		group.Go(func() error { return fill(spans, source, found) })
 	}
 	return group.Wait()
+}
+
+// cutOldest splits off the spans at the end that have one source.
+func cutOldest(spans []namespace.Span) (later, oldest []namespace.Span) {
+	n := len(spans) - 1
+	for n > 0 && spans[n-1].Record == spans[n].Record {
+		n--
+	}
+	return spans[:n], spans[n:]
+}
+
+// pick returns the sources of the oldest few spans, or nothing unless those are records that only other nodes have.
+func (o fetcher) pick(ctx context.Context, recipe *namespace.Recipe, spans []namespace.Span) (payloads [][]byte, _ error) {
+	var wanted []ident.Pos
+	for ; len(spans) > 0 && len(wanted) < mostPicked; spans, _ = cutOldest(spans) {
+		record := spans[len(spans)-1].Record
+		if _, packed := recipe.Packed(record); packed || len(wanted) > 0 && record <= wanted[len(wanted)-1] || !o.log.MayPick(record) {
+			break
+		}
+		wanted = append(wanted, record)
+	}
+	if len(wanted) == 0 {
+		return nil, nil
+	}
+	err := o.fromJournals(ctx, wanted[0], func(ctx context.Context) (err error) {
+		payloads, err = o.log.Pick(ctx, wanted)
+		return err
+	})
+	return payloads, missing(err, missingSource{record: wanted[0]})
+}
+
+// missing names the source in a wire.Stale.
+func missing(err error, source missingSource) error {
+	if wire.Is(err, wire.Stale) {
+		return missingError{err, source}
+	}
+	return err
 }
 
 func errShortSource(of chunk.Name) error {
@@ -190,12 +236,12 @@ func (o fetcher) source(ctx context.Context, recipe *namespace.Recipe, record id
 		whole, err = o.packed(ctx, p)
 		source = whole.Data
 	} else {
-		source, err = o.payload(ctx, record)
+		err = o.fromJournals(ctx, record, func(ctx context.Context) (err error) {
+			source, err = o.host.Journal.Payload(ctx, o.id, record)
+			return err
+		})
 	}
-	if wire.Is(err, wire.Stale) {
-		err = missingError{err, missingSource{p.Location, record}}
-	}
-	return source, err
+	return source, missing(err, missingSource{p.Location, record})
 }
 
 // packed reads a base or a layer through the cache. A flush can do without it, and so does not wait long. The flush
@@ -215,16 +261,16 @@ func (o fetcher) packed(ctx context.Context, p namespace.Placement) (chunk.Summe
 	return chunk.Summed{}, wire.Errorf(wire.Stale, "the bucket has not given %v within %v", p.Name, packTimeout)
 }
 
-// payload reads a record's bytes from the journals.
-func (o fetcher) payload(ctx context.Context, record ident.Pos) ([]byte, error) {
+// fromJournals runs a read that begins with a record.
+func (o fetcher) fromJournals(ctx context.Context, record ident.Pos, read func(context.Context) error) error {
 	if !o.flushing {
-		return o.host.Journal.Payload(ctx, o.id, record)
+		return read(ctx)
 	}
 	brief, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	payload, err := o.host.Journal.Payload(journal.ForFlush(brief), o.id, record)
+	err := read(journal.ForFlush(brief))
 	if err != nil && brief.Err() != nil && ctx.Err() == nil {
 		err = fmt.Errorf("no journal has given record %d for %v: the nodes that have it are away, or their disks fail reads", record, flushTimeout)
 	}
-	return payload, err
+	return err
 }
