@@ -7,21 +7,22 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
-// commitTime follows the lower quartile of a node's small commits, which shows its distance and its lasting queues, but no
-// passing delay. Each sample moves it by a fixed share, and a quick one three times as far as a slow one.
-type commitTime struct{ atomic.Int64 }
+// commitTime follows the mean of a node's small commits, since a frame waits for the sum of thousands. No sample counts for
+// more than four times that mean, so a passing delay hardly shows, and one that keeps coming back does.
+type commitTime struct {
+	atomic.Int64
+	samples atomic.Int64
+}
 
 func (c *commitTime) value() time.Duration { return time.Duration(c.Load()) }
 
 // add may lose one of two samples that come at once.
 func (c *commitTime) add(took time.Duration) {
 	switch was := c.value(); {
-	case was == 0 || took < was/4: // The first commits of a process also wait for connections.
+	case was == 0 || took < was/16: // The first commits of a process also wait for connections.
 		c.Store(int64(took))
-	case took < was:
-		c.Store(int64(max(took, was-3*was/32)))
 	default:
-		c.Store(int64(min(took, was+was/32)))
+		c.Store(int64(was + (min(took, 4*was)-was)/time.Duration(min(1+c.samples.Add(1), 64))))
 	}
 }
 
