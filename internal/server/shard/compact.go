@@ -27,6 +27,9 @@ const (
 	compactedReadBytes = 2 * packBytes
 )
 
+// While a shard's data is being deleted, a pack is left alone for youthFlushes times FlushAfter. What is left of it usually goes next.
+const youthFlushes = 5
+
 // agingPause is how long compaction rests when every sparse pack is too young.
 const agingPause = time.Hour
 
@@ -65,10 +68,14 @@ func (o flusher) compactUnlessPressed(ctx context.Context) error {
 func (o flusher) compact(ctx context.Context) error {
 	var sparse []namespace.SparsePack
 	writtenBy := fsop.Time(math.MaxInt64)
-	if age := o.host.Tier.PackMinimumAge(); age > 0 { // A younger pack would be paid for twice.
+	now, absent := o.host.Clock.Now(), &o.tiering.absent
+	age, pause := o.host.Tier.PackMinimumAge(), agingPause // A younger pack would be paid for twice.
+	if age == 0 && now < o.tiering.dyingUntil {
+		age, pause = youthFlushes*o.host.FlushAfter, o.collectEvery()/2
+	}
+	if age > 0 {
 		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
 	}
-	now, absent := o.host.Clock.Now(), &o.tiering.absent
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
 		sparse, err = v.SparsePacks(maxCompactedPacks+absent.most(), writtenBy)
 		return err
@@ -76,8 +83,8 @@ func (o flusher) compact(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(sparse) == 0 && o.host.Tier.PackMinimumAge() > 0 {
-		o.tiering.compactAfter = now.Add(agingPause)
+	if len(sparse) == 0 && age > 0 {
+		o.tiering.compactAfter = now.Add(pause)
 		return nil
 	}
 	sparse = slices.DeleteFunc(sparse, func(p namespace.SparsePack) bool { return absent.has(p.Object, now) })

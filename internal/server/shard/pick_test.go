@@ -52,7 +52,8 @@ func TestANewOwnerFetchesOnlyTheRecordsOfTheFrameThatIsRead(t *testing.T) {
 		for slices.Contains(holders, w.owner()) {
 			time.Sleep(time.Second)
 		}
-		reader := w.client("reader")
+		reader, err := w.Client(ctx, "reader", "") // One with a zone would read from its replica there.
+		w.must(err)
 		time.Sleep(time.Second)
 
 		sent := func() (bytes int) {

@@ -63,6 +63,9 @@ type tiering struct {
 	flushAt int64
 	// compactAfter is when to look for sparse packs again. Only the tiering loop uses it.
 	compactAfter clock.Instant
+	// dyingUntil is a while after the packs' dead bytes last grew, or their live ones fell. Only the tiering loop uses these.
+	dyingUntil clock.Instant
+	live, dead int64
 
 	// The owner's mu guards the rest.
 	spared  flushpolicy.Spared
@@ -205,6 +208,11 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	}
 	s.Ages, s.Visible, s.Last, s.OldestPatch, s.Spared = agesAt{&o.history, now}, o.commits.VisibleThrough(), o.commits.Last(), o.oldestPatch, o.tiering.spared
 	summary := o.commits.Summary()
+	live, dead := summary.LiveBytes, summary.PackedBytes-summary.LiveBytes
+	if live < o.tiering.live || dead > o.tiering.dead {
+		o.tiering.dyingUntil = now.Add(o.host.FlushAfter / 2)
+	}
+	o.tiering.live, o.tiering.dead = live, dead
 	s.Patches, s.DirtyBytes, s.Wasteful = summary.Patches, summary.DirtyBytes, summary.Wasteful() && now >= o.tiering.compactAfter
 	s.RecordBytes = max(recordOverhead, o.tiering.headers.mean(int64(s.Last-s.Trimmed)))
 	if s.Stuck = o.tiering.stuck.Load(); s.Stuck || o.tiering.trouble.Load() != nil { // A failing flush is tried until it works.
