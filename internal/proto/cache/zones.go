@@ -98,9 +98,12 @@ type shunned struct {
 	zones   []ident.Zone
 	doubted []ident.Zone // in which one node has been silent
 	spot    bool
+	// lastWasSpot gives one try to a steady node. Spot nodes may all lack the bucket, and each round would ask the same three.
+	lastWasSpot bool
 }
 
 func (s *shunned) note(m *member, failure error) {
+	s.lastWasSpot = m.spot && wire.Is(failure, wire.Busy)
 	switch silent := wire.Is(failure, wire.Unreachable); {
 	case silent && m.spot:
 		s.spot = true
@@ -111,4 +114,6 @@ func (s *shunned) note(m *member, failure error) {
 	}
 }
 
-func (s *shunned) has(m *member) bool { return s.spot && m.spot || slices.Contains(s.zones, m.zone) }
+func (s *shunned) has(m *member) bool {
+	return (s.spot || s.lastWasSpot) && m.spot || slices.Contains(s.zones, m.zone)
+}
