@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -16,9 +15,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project/survey"
 )
 
 const (
@@ -59,8 +58,12 @@ A folder's operations are look-ups, listings and changes of names.`,
 				return err
 			}
 			defer cluster.Client.Close()
-			names := folderNames{target: &target}
-			defer names.close()
+			router, err := cluster.Router(cmd.Context())
+			if err != nil {
+				return explainNoNode(err)
+			}
+			defer router.Close()
+			tree := survey.Shards{Router: router, Client: cluster.Client}
 			for first := true; first || !once; first = false {
 				top, err := cluster.Top(cmd.Context(), every)
 				if cmd.Context().Err() != nil {
@@ -75,7 +78,7 @@ A folder's operations are look-ups, listings and changes of names.`,
 				top.Nodes = top.Nodes[:min(rows, len(top.Nodes))]
 				top.Keep(rows, rows)
 				top.Jobs = busiestJobs(top.Jobs, by, rows)
-				if err := printTop(&screen, top, every, names.find(cmd, top)); err != nil {
+				if err := printTop(&screen, top, every, folderPaths(cmd, tree, top)); err != nil {
 					return err
 				}
 				if _, err := screen.WriteTo(cmd.OutOrStdout()); err != nil {
@@ -136,14 +139,8 @@ func printTop(out io.Writer, top *admin.Top, window time.Duration, paths map[ide
 	return nil
 }
 
-// folderNames finds paths through a client of its own, whose leases make a repeat cheap and keep it true.
-type folderNames struct {
-	target *reach
-	client *fsclient.Client
-}
-
-// find gives the inode number of a folder whose path it cannot find in time.
-func (f *folderNames) find(cmd *cobra.Command, top *admin.Top) map[ident.Ino]string {
+// folderPaths gives the inode number of a folder whose path it cannot find in time.
+func folderPaths(cmd *cobra.Command, tree survey.Shards, top *admin.Top) map[ident.Ino]string {
 	var dirs []ident.Ino
 	for _, job := range top.Jobs {
 		dirs = append(dirs, job.Folder)
@@ -153,53 +150,17 @@ func (f *folderNames) find(cmd *cobra.Command, top *admin.Top) map[ident.Ino]str
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), namingTimeout)
 	defer cancel()
-	if f.client == nil && len(dirs) > 0 {
-		options := fsclient.Options{CacheBytes: 64 << 20}
-		for _, n := range top.Nodes {
-			options.Addrs = append(options.Addrs, n.Addr)
-		}
-		options.Credential, _ = f.target.adminCredential(cmd) // without one, Dial fails
-		f.client, _ = fsclient.Dial(ctx, options)
-	}
-	paths := map[ident.Ino]string{0: "?"}
+	paths, namer := map[ident.Ino]string{0: "?"}, survey.Namer{Shards: tree}
 	for _, dir := range dirs {
 		if paths[dir] != "" {
 			continue
 		}
-		name := fmt.Sprintf("(inode %d)", uint64(dir))
-		if found, err := f.pathOf(ctx, dir); err == nil {
+		name := survey.Unnamed(dir)
+		if found, err := namer.Path(ctx, dir); err == nil {
 			name = fmt.Sprintf("%q", found)
 			name = name[1 : len(name)-1]
 		}
 		paths[dir] = name
 	}
 	return paths
-}
-
-func (f *folderNames) pathOf(ctx context.Context, dir ident.Ino) (string, error) {
-	if dir == ident.Root {
-		return "/", nil
-	}
-	if f.client == nil || ctx.Err() != nil {
-		return "", os.ErrDeadlineExceeded
-	}
-	inode, _, err := f.client.Stat(ctx, dir)
-	for after, more := fsop.Cookie(0), true; more && err == nil; {
-		var page fsclient.Page
-		page, err = f.client.List(ctx, inode.Parent, after, false)
-		for _, entry := range page.Entries {
-			if after = fsop.CookieOf(entry.Name); entry.Ino == dir {
-				parent, err := f.pathOf(ctx, inode.Parent)
-				return path.Join(parent, entry.Name), err
-			}
-		}
-		more = page.More
-	}
-	return "", errors.Join(os.ErrNotExist, err)
-}
-
-func (f *folderNames) close() {
-	if f.client != nil {
-		f.client.Close()
-	}
 }
