@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
+
+// RuleDropUnstoredMarks keeps a snapshot from changing.
+var RuleDropUnstoredMarks = rule.Declare("a salvage gives up a shard's part of a snapshot that may need the lost journal")
 
 // dropUnstoredMarks gives up the shard's part of each snapshot that may need the lost journal, and returns the other marks.
 func (s *state) dropUnstoredMarks() ([]namespace.Mark, error) {
@@ -16,7 +20,7 @@ func (s *state) dropUnstoredMarks() ([]namespace.Mark, error) {
 	}
 	after, err := s.view.Unstored()
 	if err == nil {
-		err = namespace.RemoveMarks(s.update, func(m *namespace.Mark) bool { return m.Pos > after || m.IsPrivate() })
+		err = namespace.RemoveMarks(s.update, func(m *namespace.Mark) bool { return m.Pos > after && RuleDropUnstoredMarks.Kept() || m.IsPrivate() })
 	}
 	if err != nil {
 		return nil, err

@@ -45,6 +45,9 @@ const (
 	// FirstWithErrands is the least seed that has errands. Those below it draw nothing for them, and keep their own course.
 	FirstWithErrands = 1_000_000
 
+	// FirstWithSnapshots is the least seed in which snapshots are taken and deleted under load. It has no errands.
+	FirstWithSnapshots = 4_000_000
+
 	// FirstWithPublishers is the least seed in which files are also replaced by renames, and held open. It has no errands.
 	FirstWithPublishers = 5_000_000
 
@@ -66,7 +69,8 @@ type Outcome struct {
 	// Records counts those that came from journals.
 	Records, LostChanges, DamagedFiles int
 	// GivenBack counts the names that a repair has given back to replaced files, and RefusedRenames the renames of short files.
-	GivenBack, RefusedRenames int
+	GivenBack, RefusedRenames       int
+	WholeSnapshots, HarmedSnapshots int // after each salvage
 	// Earliest is the most by which a bound came before its shard's oldest lost change.
 	Earliest time.Duration
 	// InOutage counts the disasters that came so soon after a start that only the bounds' truth is judged.
@@ -85,6 +89,7 @@ type run struct {
 
 	folders    []ident.Ino // one on each shard
 	publishers []*publisher
+	album      *album // or nil
 	names      atomic.Int64
 	inodes     sync.Map
 	// mounted stays through everything, with whatever it has cached.
@@ -109,8 +114,10 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	defer simcluster.Watchdog(fmt.Sprint("seed ", seed), 25*time.Minute)()
 	random := ident.SeededRandom(seed)
 	r := &run{ctx: ctx, random: random, log: slog.New(slog.NewTextHandler(trace, nil)), settled: map[*file]contents{}}
-	if seed >= FirstWithErrands && seed < FirstWithPublishers {
+	if seed >= FirstWithErrands && seed < FirstWithSnapshots {
 		r.errands = ident.SeededRandom(^seed)
+	} else if seed >= FirstWithSnapshots && seed < FirstWithPublishers {
+		r.album = &album{run: r, dice: ident.SeededRandom(^seed)}
 	}
 	r.options = simcluster.Options{
 		Seed: seed, Nodes: pick(random, 3, 3, 4, 6), Shards: pick(random, 1, 3, 6), JournalBytes: volume.MinLimit, Log: r.log,
@@ -217,6 +224,9 @@ func (r *run) disaster() error {
 	}
 	for _, p := range r.publishers {
 		workers.group.Go(func() error { return p.work(workers.ctx) })
+	}
+	if r.album != nil {
+		workers.group.Go(func() error { return r.album.fill(workers.ctx) })
 	}
 	if len(r.publishers) > 0 && oneIn(r.random, 6) {
 		time.Sleep(untilPurged)
@@ -517,6 +527,9 @@ func (r *run) judge(j *judgement, files []*file) error {
 	}
 	for _, p := range r.publishers {
 		failures = append(failures, p.afterSalvage(j))
+	}
+	if r.album != nil {
+		failures = append(failures, r.album.judge(fresh))
 	}
 	r.listed += len(j.damaged)
 	r.outcome.DamagedFiles = r.listed

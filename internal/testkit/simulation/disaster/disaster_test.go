@@ -44,6 +44,7 @@ func TestSeeds(t *testing.T) {
 	}
 	simulateSeeds(t, 1, plain)
 	simulateSeeds(t, disaster.FirstWithErrands, disaster.FirstWithErrands+withErrands-1)
+	simulateSeeds(t, disaster.FirstWithSnapshots, disaster.FirstWithSnapshots+withErrands-1)
 	simulateSeeds(t, disaster.FirstWithPublishers, disaster.FirstWithPublishers+withErrands-1)
 	simulateSeeds(t, disaster.FirstWithOutages, disaster.FirstWithOutages+withErrands-1)
 }
@@ -86,4 +87,18 @@ func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
 			t.Errorf("%d seeds pass", mostSeeds)
 		})
 	}
+}
+
+func TestSomeSnapshotChangesIfASalvageKeepsThemAll(t *testing.T) {
+	if simcluster.RaceDetector || testing.Short() {
+		t.Skip("it takes many seeds")
+	}
+	defer salvage.RuleDropUnstoredMarks.Omit()()
+	for seed := range uint64(60) {
+		if _, _, err := simulate(t, disaster.FirstWithSnapshots+seed); err != nil && strings.Contains(err.Error(), "in snapshot") {
+			t.Logf("seed %d: %v", disaster.FirstWithSnapshots+seed, err)
+			return
+		}
+	}
+	t.Error("all seeds pass")
 }
