@@ -54,8 +54,8 @@ The tester's case ran again on four cores, with six nodes, 1,024 shards and a st
 
 | fault, 5 s into the outage | longest call before | now |
 | --- | --- | --- |
-| A process is killed, and started again 2 s later. | 27.6 to 31.0 s | 2.9 s |
-| A zone vanishes. | 30.6 s | 3.0 s |
+| A process is killed, and started again 2 s later. | 27.6 to 31.0 s | 2.9 s, twice |
+| A zone vanishes. | 30.6 s | 3.0 and 2.9 s |
 
 ## What it leaves out
 - **A failure before the owner has noticed the outage,** which takes up to 3.5 s. That includes one event which takes a zone and the bucket together. Consent that is always given would cover it, if witnesses could tell a living owner that its successor never woke.

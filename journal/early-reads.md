@@ -36,7 +36,19 @@ Around each kill a fifth mount read 500 flushed files that it had never seen, an
 
 With a node cut off in silence, under a light load on four cores, the longest reads took 1.75 and 1.71 s, and the longest writes 2.80 and 2.85 s.
 
-By the code, after a kill such a read waits for the next poll, up to 0.25 s, and for the configuration's PUT. It then waits for the new owner's cold metadata and the file's own bytes, at 50 to 200 ms for each request.
+By the code, after a kill such a read waited for the next poll, up to 0.25 s, and for the configuration's PUT. It then waited for the new owner's cold metadata and the file's own bytes, at 50 to 200 ms for each request.
+
+## Polling when a connection ends
+A watcher now polls a node 5 ms after any connection to it has ended. These are the longest reads around each kill.
+
+| setting | at the next tick | at once |
+| --- | --- | --- |
+| virtual time, a bucket of 5 to 10 ms, six kills | 71 to 270 ms | 29 to 46 ms |
+| four shared cores, 80% of the peak, in turn | 0.62, 0.71, 0.50, 0.44 s | 0.48, 0.58, 0.85 s |
+| 32 quiet cores, 80% of the peak | 0.62, 0.50, 0.94, 0.57, 0.59, 0.69 s | The script failed. |
+
+On real processes the gain is lost in the spread of the store's answers. The last row is the setting of the first table, on later code. Why that no longer took over 1 s was not traced.
+Warming a successor's metadata all the time was passed over, since it would save one or two GETs at the price of a second copy of every working set.
 
 ## What went wrong
 The extra round of polls took for granted that the watcher had a record of every node, which only a tick made. A seed in which a node joined just before a refusal crashed there.
