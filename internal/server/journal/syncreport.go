@@ -19,7 +19,7 @@ func (l *Log) WorthReporting() bool {
 	took := l.service.commitTime.value()
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
 		batches, _ := f.peer.inFlight(lightRoute)
-		return !f.peer.local() && (batches == 0 || took < queuedFactor*f.peer.backlog.distance())
+		return !f.peer.local() && (batches < 2 || took < queuedFactor*f.peer.backlog.distance())
 	})
 }
 
