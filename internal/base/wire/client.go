@@ -37,6 +37,8 @@ type ClientOptions struct {
 	Kin      Kin
 	// Life is set for a client that keeps anything of the file system between its calls.
 	Life *Life
+	// Handshakes, if set, is shared with the other clients of the process.
+	Handshakes *Handshakes
 }
 
 // Client keeps connections to any number of nodes, one for each lane in use.
@@ -55,6 +57,7 @@ type Client struct {
 	kin        Kin
 	life       *Life // may be nil
 	onNotice   func(message []byte)
+	handshakes *Handshakes // may be nil
 
 	ctx        context.Context // ended by Close, under mu
 	cancel     context.CancelCauseFunc
@@ -101,6 +104,7 @@ func NewClient(options ClientOptions) *Client {
 		kin:        options.Kin,
 		life:       options.Life,
 		onNotice:   options.OnNotice,
+		handshakes: options.Handshakes,
 		conns:      make(map[endpoint]*clientConn),
 		workers:    workers{jobs: make(chan job)},
 		detours:    make(map[string]string),

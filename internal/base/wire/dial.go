@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// dialTimeout covers connecting and the handshake, but not the time for which a busy server keeps that waiting.
+	// dialTimeout covers connecting and the handshake, but not the time for which a busy process at either end keeps that waiting.
 	dialTimeout = 3 * time.Second
 	// connectAgain is how soon a second attempt to connect joins one that hangs. The kernel would wait far longer to
 	// repeat a packet lost in a cut that has since healed.
@@ -23,7 +23,7 @@ var errDialTimeout = errors.New("no answer for " + dialTimeout.String())
 
 // Connect sets up connections to a node before any call needs them. A failure is left for a call to find.
 func (c *Client) Connect(ctx context.Context, addr string, lanes ...Lane) {
-	for i := 0; i < len(lanes) && addr != c.selfAddr; i++ {
+	for i := 0; i < len(lanes) && addr != c.selfAddr && c.handshakes.awaitSpare(ctx) == nil; i++ {
 		if _, err := c.connection(ctx, endpoint{addr, lanes[i]}); err != nil {
 			return
 		}
@@ -121,10 +121,16 @@ func (c *Client) forget(to endpoint, conn *clientConn, cause error) {
 func (c *Client) dial(conn *clientConn, via string) error {
 	ctx, cancel := context.WithCancelCause(conn.life)
 	defer cancel(nil)
+	done, err := c.handshakes.await(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
 	timeout := time.AfterFunc(dialTimeout, func() { cancel(errDialTimeout) })
 	defer timeout.Stop()
 	defer time.AfterFunc(time.Duration(callerTimeout.ping)*watchTick, conn.onSilence).Stop()
 	reassured := func() {
+		done()
 		conn.reassuredAt.Store(new(time.Now()))
 		timeout.Reset(dialTimeout + reassureEvery)
 	}

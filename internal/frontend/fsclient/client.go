@@ -172,8 +172,13 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.closed = make(chan struct{})
 	c.life, c.stop = context.WithCancel(context.Background())
 	host, _ := os.Hostname() // the name is only a label
+	var handshakes *wire.Handshakes
+	if _, real := c.clock.(clock.System); real { // Simulated clients share a process, but stand for many.
+		handshakes = wire.ProcessHandshakes()
+	}
 	c.wire = wire.NewClient(wire.ClientOptions{
-		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Zone: opts.Zone,
+		Handshakes: handshakes,
+		Network:    cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Zone: opts.Zone,
 		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.noticeTaker(opts.CountJobs),
 		Build: wire.Build{Release: cmp.Or(opts.Release, level.Release), WritableMappings: opts.WritableMappings},
 	})

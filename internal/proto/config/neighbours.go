@@ -25,7 +25,9 @@ func (c *Config) Neighbours(self ident.Boot, count int, fits func(*Node) bool) (
 // A pair costs two handshakes, and about 60 KB at each end. This many allow for 4,000 clients on 60 nodes.
 var mostPairs = limit.Declare("pairs of client and node that stay connected", 1<<18, 4)
 
-// CircleShare returns the least share of the clients that stay connected to any one node.
+// CircleShare returns the least share of the clients that stay connected to any one node. Past mostPairs it falls
+// quickly, since a sample spares few calls their handshakes, but never below the 128 clients that judge a node.
 func CircleShare(clients uint32, nodes int) float64 {
-	return 1 / max(1, mostPairs.Multiples(float64(clients)*float64(nodes)))
+	over, judges := max(1, mostPairs.Multiples(float64(clients)*float64(nodes))), float64(mostPairs.Value())/2048
+	return min(1, max(1/(over*over), judges/float64(max(1, clients))))
 }

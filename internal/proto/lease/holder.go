@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -75,12 +77,14 @@ type Holder struct {
 	observing      map[fsop.Key]chan struct{} // closed when the latest call for it returns
 	contacts       contacts
 	heartbeatBatch *heartbeatBatch // being gathered, or nil
+	direct         *rate.Limiter   // of the heartbeats that a holder with many nodes sends past its relays
 }
 
 // NewHolder starts nothing until it has a grant or contacts.
 func NewHolder(opts HolderOptions) *Holder {
 	h := &Holder{HolderOptions: opts, tenures: map[ident.Shard]*Tenure{}, links: map[string]*link{}, observing: map[fsop.Key]chan struct{}{}}
 	h.surrendered, h.contacts.shunned = map[fsop.Key]int{}, map[string]clock.Instant{}
+	h.direct = rate.NewLimiter(directEachSecond, directAtOnce)
 	h.life, h.stop = context.WithCancel(context.Background())
 	return h
 }

@@ -208,18 +208,22 @@ func (h *Holder) hasManyLinks() bool {
 
 var errNotRelayed = wire.Errorf(wire.Unreachable, "no contact has passed the heartbeat on")
 
+// mayAsk reports whether a holder with many nodes may send this one a heartbeat directly. That is not worth a handshake outside
+// the circle, nor a wait behind a crowd, which a relay's batch goes round.
+func (l *link) mayAsk() bool {
+	h := l.holder
+	return h.direct.Tokens() >= 1 && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) && !h.Client.Crowded(l.addr)
+}
+
 // send returns the reply to a heartbeat, and a moment before the node got it.
 func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant, error) {
 	h := l.holder
-	// If one slow relay had a whole farm connect to every owner, the handshakes would slow all the others. And a
-	// relay's batch does not wait behind a crowd.
-	mayAsk := func() bool {
-		return (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) && !h.Client.Crowded(l.addr)
-	}
-	if sent := h.Clock.Now(); relayed || !mayAsk() {
+	many := h.hasManyLinks()
+	takeTurn := func() bool { return !many || l.mayAsk() && h.direct.Allow() }
+	if sent := h.Clock.Now(); relayed || !takeTurn() {
 		if reply := h.post(l.addr, req); reply != nil {
 			return reply, sent, nil
-		} else if !mayAsk() {
+		} else if !takeTurn() {
 			return nil, 0, errNotRelayed
 		}
 	}
@@ -245,7 +249,7 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 			return time.Nanosecond, false // not zero, for the reason in clock.Sleep
 		}
 	}
-	if len(h.links) >= relayFrom && shortest >= leastRelayedLease {
+	if len(h.links) >= relayFrom && (shortest >= leastRelayedLease || !l.mayAsk()) {
 		return heartbeatBatchEvery - time.Duration((uint64(now)+uint64(h.ID)>>1)%uint64(heartbeatBatchEvery)), true
 	}
 	return max(shortest/3, minRenewGap), false

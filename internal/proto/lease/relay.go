@@ -22,6 +22,9 @@ const (
 	// leastRelayedLease leaves time for the next heartbeat batch to go astray, and for a direct heartbeat after that.
 	leastRelayedLease = 2 * time.Second
 
+	// A holder that is short of time finds its relays late. If it then asked all its nodes directly, it would stay so.
+	directEachSecond, directAtOnce = 4, 32
+
 	heartbeatBatchGathers = 10 * time.Millisecond
 	batchGathers          = 100 * time.Millisecond
 	relayTimeout          = 300 * time.Millisecond

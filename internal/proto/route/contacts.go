@@ -10,7 +10,7 @@ import (
 )
 
 // Clients agree on a few nodes of each zone as their contacts. Fewer would be too busy, and more would send small batches.
-const leastContactsInZone, nodesPerContact = 3, 4
+const leastContactsInZone, nodesPerContact = 3, 12
 
 // MayOwn returns the addresses of the nodes that can have shards, with the active ones first. Every caller gets the same order.
 func (t *Table) MayOwn() []string {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/retry"
@@ -15,7 +17,8 @@ import (
 
 // When a client's connection to a node fails, it asks another node whether that one is up. If it is, and an echo still
 // does not get through, the fault is in the way between them. The client then goes through the other node, and keeps
-// telling it so, until an echo works again. A node that is only busy gets no detour, which would add to its work.
+// telling it so, until an echo works again. A node that is only busy gets no detour, which would add to its work, and a
+// client that is only busy takes none.
 const (
 	echoTimeout  = 1500 * time.Millisecond
 	vouchTimeout = time.Second
@@ -33,6 +36,7 @@ var vouchMethod = wire.Method[vouchRequest, wire.Empty]{ID: 103, Name: "vouch", 
 type detours struct {
 	mu       sync.Mutex // also orders the goroutines and Close
 	troubled map[string]bool
+	controls singleflight.Group
 }
 
 func (r *Router) noteFailure(addr string) {
@@ -56,6 +60,9 @@ func (r *Router) noteFailure(addr string) {
 func (r *Router) findWay(addr string) {
 	var via string
 	for detoured := false; r.Has(addr); {
+		for r.client.Strained() && r.ctx.Err() == nil {
+			_ = clock.Sleep(r.ctx, detourRound) // The loop notices the end.
+		}
 		if !detoured {
 			via = r.drawGoBetween()
 		}
@@ -63,7 +70,7 @@ func (r *Router) findWay(addr string) {
 		if (vouched || via == "") && r.reaches(addr) {
 			return
 		}
-		if vouched {
+		if vouched = vouched && (detoured || !r.client.Strained() && r.reachesQuickly(via)); vouched {
 			if pause = detourRound; !detoured {
 				r.log.Warn("cannot reach a node that is up, so going through another: check the firewall, the routes and the MTU", "addr", addr, "via", via)
 			}
@@ -105,6 +112,15 @@ func (r *Router) reaches(addr string) bool {
 	defer cancel()
 	defer r.client.Disconnect(addr, wire.Probe)
 	return r.Echo(ctx, addr) == nil || r.client.Crowded(addr)
+}
+
+// reachesQuickly is the control for a failure of reaches, which may be this client's own slowness. All who ask at once share it.
+func (r *Router) reachesQuickly(addr string) bool {
+	quickly, _, _ := r.detours.controls.Do("", func() (any, error) {
+		began := time.Now()
+		return r.reaches(addr) && time.Since(began) < echoTimeout/2, nil
+	})
+	return quickly == true
 }
 
 // Detour says which clients go through this node to reach another.

@@ -33,14 +33,26 @@ func (r *Router) PreconnectAsClient(greeted func(addr string)) {
 	r.goroutines.Go(r.timeEchoes)
 	spread := func() time.Duration { return min(time.Duration(1+r.crowd.Load())*greetingGap, longestGreeting) }
 	r.greet(func(addr string) bool { return r.InCircle(addr) && r.Has(addr) }, spread, func(addr string) {
-		r.client.Connect(r.ctx, addr, wire.Control, wire.Bulk)
+		hello := helloMethod
+		if !r.readsFrom(addr) {
+			hello.Lane = wire.Control
+		}
+		r.client.Connect(r.ctx, addr, slices.Compact([]wire.Lane{wire.Control, hello.Lane})...)
 		ctx, cancel := context.WithTimeout(r.ctx, helloTimeout)
 		defer cancel()
-		if _, _, err := helloMethod.Call(ctx, r.client, addr, &wire.Empty{}, Large); err != nil {
+		if _, _, err := hello.Call(ctx, r.client, addr, &wire.Empty{}, Large); err != nil {
 			r.noteFailure(addr)
 		}
 		greeted(addr)
 	})
+}
+
+// readsFrom reports whether a node may be among the client's caches, and so is worth a second connection ahead.
+func (r *Router) readsFrom(addr string) bool {
+	t, zone := r.Table(), r.client.Zone()
+	inZone := func(node Node) bool { return node.Zone == zone }
+	ref := t.ref(addr)
+	return ref == 0 || inZone(t.Nodes[ref-1]) || !slices.ContainsFunc(t.Nodes, inZone)
 }
 
 // greet calls hello for each wanted boot that joins from now on, at a random moment within the spread. A router with no table

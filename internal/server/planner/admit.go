@@ -40,5 +40,5 @@ func (p *plan) unreached(subjects []*node) []*node {
 	}
 	typical := median(p.openNodes(), func(n *node) uint32 { return detours[n.Addr] })
 	least := max(p.greeters()/2, 2*typical) + 1
-	return those(subjects, func(n *node) bool { return n.alive() && detours[n.Addr] >= least })
+	return those(subjects, func(n *node) bool { return n.alive() && detours[n.Addr] >= max(least, n.report.Clients.Connected/2) })
 }
