@@ -44,6 +44,8 @@ A file describes the code as it was then, and may use names that have since chan
 - [Bounded queues](bounded-queues.md)
 - [Placing frames where commits are quick](placing-frames.md)
 - [Large writes in pieces](writes-in-pieces.md)
+- [What a small write costs](cost-of-a-write.md)
+- [Several connections to a node](several-connections.md)
 - [A change in one round trip](early-answers.md)
 - [Copies, and the calls of a shared folder](cheaper-changes.md)
 - [Saving on close](save-on-close.md)

@@ -15,8 +15,9 @@ The authors of each part, all models, left these. None has been followed, and th
 
 - With zones apart, `chmod -R` is 14% slower than in 0.3.0, `rm -rf` 9% and small writes 3 to 6%. Nobody has bisected that. Suspects are the proof's sync and the rows of usage.
 - With journals that fill, sixteen writers lost 4 to 19%. A drain under saturation has not been timed.
-- J17's slowest writes go to the node that is left alone in its zone. A write that waits for admission is sent again whole after a handoff. Small packs, checkpoints and compactions take no flush slot.
-- Several connections to one peer are not built.
+- J17's slowest writes are those of a mount with many jobs at one owner. Admitting the oldest at every other turn might close it. A write that waits for admission is sent again whole after a handoff. Small packs, checkpoints and compactions take no flush slot.
+- One shard's records take one connection at a time. A replica could put batches from several in order.
+- The owner's reply is needless after an early answer, and could go with its next frame. That would save about 3% of a small write's CPU.
 - Under `--save-on-close`, changes of modes and times could join the numbered stream, and so could `copy_file_range`.
 - A change in a folder that the caller does not own still reads `/proc`, and so does SETATTR.
 - A watcher's READDIR fetches a page of 1,024 entries for each request while it has no lease, under the kernel's lock on the folder.

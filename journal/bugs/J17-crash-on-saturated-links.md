@@ -26,7 +26,8 @@ Each is one run on a busy machine, and none was kept. These were tried later, wi
 
 The last keeps the writers' rate, but was not kept. It still misses 10 s, and it would slow every drain, on good links too. To close the bug, flushes must give way when commits are slow, and a write that is sent again must go ahead of newer ones.
 
-**Since then.** [Bounded queues](../bounded-queues.md) do both. With three nodes the first write over the limit now takes 11.4 to 11.9 s, in three runs of three. With six nodes the longest call took 8 to 15 s, and under 10 s in six runs of twelve.
-The slowest writes there go to the node that is left alone in its zone, whose link the other owners' copies fill. Also, each write that waits in admission is sent again when its shard gets a new segment, even on the same node.
+**Since then.** [Bounded queues](../bounded-queues.md) do both. With [several connections](../several-connections.md) too, the longest call among six nodes takes 5.3 to 8.4 s, in twelve runs. With three nodes the test still failed in two runs of four, at 10.4 and 12.3 s.
+Clients take turns at an owner, so a mount that has many jobs at one of them waits up to 7 s there with no fault. A write that is that old when its owner dies has no time left for the takeover.
+Also, each write that waits in admission is sent again when its shard gets a new segment, even on the same node.
 
 **Test.** `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks`, which runs on request.
