@@ -32,7 +32,9 @@ func (o *owner) withFlushLock(ctx context.Context, job func(flusher, context.Con
 	if o.life.phase() != serving {
 		return o.notOwnerError()
 	}
-	defer whileFull(ctx, func() bool { return o.overlayFull() || o.log.Pressure() > flushpolicy.FullPressure }, o.host.Tier.Hurry)()
+	// Hurried PUTs that free little room would only take a throttled bucket's turns from those that free much.
+	awaited := func() bool { return o.overlayFull() || o.log.Pressure() > flushpolicy.FullPressure && !o.mayYield() }
+	defer whileFull(ctx, awaited, o.host.Tier.Hurry)()
 	err := job(flusher{o}, ctx)
 	if err != nil && (o.life.phase() == leaving || o.ctx.Err() != nil) {
 		return o.notOwnerError()
