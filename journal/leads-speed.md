@@ -4,8 +4,6 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Resizing and crowds
 
-- In one overloaded run on links of 25 MB/s, an owner's read waited 52 s for another node. Reads of unflushed records use `journal.Fetch` on the background lane, behind flushes and cache pushes.
-- `pace.holders` slows handoffs by the number of lease holders. Holders no longer follow a shard, so it can probably go.
 - Twice the crowd of [the measurement](crowds.md) had nodes declared down. The queue counts reads of sockets, and not the work behind them. Expired leases renew directly with each node. The guard on descriptors and `Clients.Queued` have no test.
 - 300 nodes sent 76 MB/s just after growing, over 137,500 connections. Nothing closes an idle connection.
 - A create holds its shard's lock for 65 µs. Try combining in `Submit`, dropping the second `Get` of each written key, and decoding outside the lock. That should also mend the p99 that the shared lock costs.

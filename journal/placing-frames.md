@@ -6,7 +6,7 @@ On separate machines the slowest tasks wrote a frame in pieces of 8 KiB, probabl
 ## The options
 - **The client picks, by its own timings.** A worker writes a frame every few minutes, and would pay one slow frame for each node that it learns about. This was not built.
 - **The planner takes the node's shards away.** It does so at eight times the usual latency. A lower bar would give up a sixth of the cluster, and move shards on noise. This was not built.
-- **The folder's owner picks,** which is kept. Each node follows the lower quartile of its small commits, and tells it in the journal's answers. If the owner of a new frame's shard takes half as long again as the median node, and 250 µs more, the frame goes to a usual one.
+- **The folder's owner picks,** which is kept. Each node follows the time of its small commits (at first their lower quartile, and [now their mean](separate-machines.md#run-2)), and tells it in the journal's answers. If the owner of a new frame's shard takes half as long again as the median node, and 250 µs more, the frame goes to a usual one.
 
 A file apart from its folder needs transactions to be made and renamed. So this applies only to a client's next 16 files after it has written past 4 MiB in one, and not in a folder where its files have been small.
 A mount's first frame is therefore not placed, and neither are frames while the nodes have made only a few commits.

@@ -5,13 +5,69 @@
 One machine cannot answer these. Sixty nodes and 200 mounts on 32 cores measure the scheduler, its disk holds two minutes of full-size frames,
 and its limited links are a model of ours. On it, shrinking gave 1.35, 1.44 and 2.47 times the steady p99.
 
-1. What is six nodes' peak with full-size frames, beside 0.3.0's and bare TCP's on the same machines?
+1. What is six nodes' peak with full-size frames, beside earlier releases' and bare TCP's on the same machines?
 2. At 80% of that peak, what do growing to 60 nodes and shrinking cost, and what is a shrink's bottleneck?
-
-The smallest cluster for that has six day nodes of 8 cores, 18 machines of 4 cores with three night nodes each, 12 stores of 2 cores (for their disks),
-10 machines of 4 cores with 20 mounts each, and 8 with 475 Go clients each. `internal/lab/bench/machines.sh` is each machine's part.
-
-The first such cluster measured its own load machines, so the second has 25 machines with 8 mounts each, and 19 with 200 Go clients each. It also serves two more questions:
-
-3. What breaks in 12 -> 300 -> 12 under thousands of clients? Three hundred real nodes do not fit on 32 cores.
+3. What breaks in 12 -> 300 -> 12 under thousands of clients?
 4. What share of bare TCP do 60 nodes give to reads, with look-ups and frames beside them, and through a drain?
+
+## The machines
+
+They are virtual, 1.3 to 5 ms apart, and each one's traffic passes through a tunnel on its own processors. Bare TCP gave a day node 290 to 440 MB/s each way.
+Their hosts are shared: a day node lost up to 4 of its 8 cores for a minute at a time, with or without a resize. That alone can double a p99.
+
+Six day nodes have 8 cores and 256 MiB of memory cache each, so the 7.5 GiB of textures are five times their sum. Eighteen machines of 4 cores hold three night nodes each, and 12 hold the stand-in for S3.
+200 mounts run whole tasks, and 3,800 Go clients run 60 light ones a second in a tree of their own. `internal/lab/bench/machines.sh` is each machine's part.
+
+## Run 1 measured its own load machines
+
+It had 20 mounts, or 475 Go clients, on each machine of 4 cores, and ran 388e4b65 at 8 tasks a second. It gave 5.2 times the steady p99 growing and 4.7 shrinking, and neither means anything.
+A task costs those machines 2.5 CPU-seconds, so the two slowest of ten fell minutes behind. Every machine of Go clients ran out of memory during the first growing.
+We had sized them by what one quiet machine needs. Three things were still learnt:
+
+- In a closed loop before it, on c7623b49 with lighter tasks, six nodes did 12.2 a second. Its audit failed the gate of 10 s: twenty mounts of one machine had 500 MB of read-ahead in flight. Read-ahead now follows the link.
+- Of 17 GB read in that loop, 13 crossed a zone. Reading from the zone's own replica cut that to a fifth in run 1, and further changes to a tenth in run 2.
+- The second growing made 1,789 handoffs where 918 would do. Joiners became active over 10 s, as their clients got through, and the planner waited only 8 s from their joining. It now waits for the last.
+
+## Run 2
+
+This had 8 mounts or 200 Go clients on a machine, and ran 94347214 at 8 tasks a second through two resizes.
+
+| | tasks | median, s | p99, s | against steady | longest call, s |
+| --- | --- | --- | --- | --- | --- |
+| Warm-up | 478 | 8.5 | 31.4 | | **20.6, a failed gate** |
+| Steady | 805 | 6.5 | 20.9 | | 2.9 |
+| Growing | 610 | | 31.0 | 1.42, 1.57 | 3.5 |
+| Shrinking | 901 | | 45.5 | 2.36, 1.61 | 8.1 |
+
+One night machine had lost half of its processors, and its three nodes went in and out of service. The Go clients failed the gate too, with calls of up to 112 s, all on one starved machine.
+
+**A new owner fetched a whole log for each frame.** The planner had moved a hot shard to a node without its records. Twenty-five frames were being written there at once, so their records lay among each other,
+and reading ahead in the log fetched them all for each frame that was read. Reads timed out after 3 s and began again. The owner now names the records that it wants. In its test, a frame of 98 KB had cost 1,705 KB.
+A reader in the owner's own zone now also goes to the old replica there. This probably explains [an earlier run's calls of 93 s](bounded-queues.md#a-resize-on-full-links), which we had blamed on the background connection.
+
+**Compaction doubled the day nodes' traffic with the bucket.** Once the oldest frames were being deleted, they read 255 to 330 MB/s from it and stored 220 to 250, for 135 written.
+A pack is half dead for a minute, is rewritten, and then dies. The counts do not say what each request was for, so this is inferred from when it began. A shard that is losing data now leaves its packs alone for their first ten minutes.
+We first spared all young packs, which only delayed the shrinking of a bucket at rest, and five tests said so. The steady window had ended before the first deletion, so it was also too easy a baseline.
+
+**The slowest frames at 60 nodes were slower than at six.** [Placement](placing-frames.md) judged a node by the lower quartile of its commits. A machine that keeps losing its processors has a good quartile and a bad mean, and a frame waits for the sum. It now uses the mean.
+
+**Leavers flush first.** With 54 of 60 nodes leaving, the six that stay would fetch and store all that is unflushed. Each leaver now flushes a shard before it hands it off, for up to 20 s, at its background rate.
+[An earlier try](resizing.md#at-half-of-the-peak) lost when the store was one machine and a handoff could wait for the bucket. Run 2 had this change, but only 2.6 and 3.6 GB were unflushed, so it does not show the gain.
+Handoffs are no longer paced by their lease holders, since a holder's contacts travel with the shard.
+
+## The studio's peak
+
+The 60 nodes of run 2 served `cached-read` to 25 machines, `lookups` to 13 and `frames-fsync` to 6, all at once for 70 s, in one run. After 35 s, 18 nodes were drained, which took 39 s. Every gate held, and the longest read took 4.4 s.
+
+| | measured | the target |
+| --- | --- | --- |
+| Reads | 5.8 GB/s | 25 |
+| Look-ups at the servers | 237,000 a second | 300,000 |
+| Writes | 0.37 GB/s | 1 |
+
+Just before, bare TCP sent 8.8 GB/s from those 24 machines. A write is sent on twice and stored once, so the nodes sent about 6.9 GB/s, or 79% of that, with a quarter of the machines leaving halfway.
+
+## 300 nodes
+
+On 94347214, 3,800 Go clients rendered through 12 -> 300 -> 12, with eight nodes on each machine of 4 cores. No node had over 5 shards after 31 s, and the drain took 12 s. **The gate of 10 s failed,** with calls of up to 130 s.
+The machines of 200 clients ran out of processors in their handshakes, and most stayed so for 100 s. Nodes were declared down 59 times, though none had failed.

@@ -40,3 +40,15 @@ One node's PUTs at a real limit are paced as before: 2,997 of a possible 3,000, 
 Readers at a real limit get all of it, and have 36% refused where they had 5%. Their order is therefore less fair: the longest of 50 readers' waits was 6.9 s, where a queue would give about 1 s.
 
 A limit so low that the nodes' floors add up to more than it also looks ambient.
+
+## Whose flush may hurry
+
+A full journal lifts the pace of a node's PUTs to ten a second. At first any flush asked for that, so three nodes sent thirty small PUTs a second to a store that took five, and the one pack
+that writers waited for won one try in six. `TestWritersDoNotWaitBehindACrowdOfSmallFlushes` allows its frame 45 s:
+
+| | runs | median, s | over 45 s | longest, s |
+| --- | --- | --- | --- | --- |
+| A full journal hurries nothing | 160 | 13 | 7 | 59 |
+| Any flush hurries | 160 | 21 | 17 | 60 |
+| Only a flush that frees 1 MiB or more does, which is kept | 80 | 7 | 0 | 28 |
+| Small flushes also rest for a second each meanwhile, which is not kept | 80 | 5 | 0 | 38 |
