@@ -5,6 +5,8 @@ About 40% of a studio's workstations do not run Linux. Samba and Ganesha run on 
 A server of our own, or a module for each, could hold Shoal's leases and pass them on. That was not built: it would be C inside two other programs, and the mount already has a cache that is told of changes.
 So the settings turn off every cache above the mount. A model made these trials, in emulated guests with Debian 12's Samba 4.17 and Ganesha 4.3.
 
+On Linux 6.1 the packaged settings also ran under systemd, while a cluster outside the guest went from 3 nodes to 6 and back six times. All 36 republishes and locks were right, as were 6 rounds of `smbclient`.
+
 ## What each setting is for
 | left at its default | what happened |
 | --- | --- |
@@ -25,6 +27,7 @@ So the settings turn off every cache above the mount. A model made these trials,
 | finding | on ext4 too |
 | --- | --- |
 | Linux's SMB client gave a new open the replaced file, or ESTALE, while another descriptor had it open. | The old bytes, yes. |
+| Without `cache=none`, a worker did not see a write by the SMB client of Linux 6.12 that had returned. | Not tried. |
 | Ganesha let a member of the owning group read and append to a file whose ACL allowed that group nothing, and refused the user whom it named. Debian builds it without `ENABLE_VFS_POSIX_ACL`, and it opens files as root. | Not tried. |
 | After the mount's device number changed, the NFS client got ESTALE. FUSE cannot set `f_fsid`, so Ganesha puts the device number in its handles. | No, by its source, which uses a disk's UUID. |
 | A file that an NFS client has open gives ESTALE once a worker replaces it. | No. |

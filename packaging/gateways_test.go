@@ -105,7 +105,7 @@ func (s *studio) inPairs(flag int, check func(first, second *os.File) error) err
 			if a == b {
 				continue
 			}
-			first, err := os.OpenFile(a.path("scene"), os.O_RDWR, 0)
+			first, err := os.OpenFile(a.path("scene"), os.O_RDWR|os.O_SYNC, 0)
 			must(s.t, err)
 			second, err := os.OpenFile(b.path("scene"), flag, 0)
 			must(s.t, err)
@@ -179,7 +179,7 @@ func TestGatewaysNeedTheirSettings(t *testing.T) {
 		check func(*studio) error
 		want  error
 	}{
-		"Samba grants leases":      {[]string{"leases = no", "leases = yes", "oplocks = no", "oplocks = yes"}, (*studio).overwrite, errStale},
+		"Samba grants leases":      {[]string{"leases = no", "leases = yes", "oplocks = no", "oplocks = yes", ",cache=none", ""}, (*studio).overwrite, errStale},
 		"Samba keeps its locks":    {[]string{"posix locking = yes", "posix locking = no"}, (*studio).lock, errUnbound},
 		"Ganesha keeps attributes": {[]string{"Attr_Expiration_Time = 0;", ""}, (*studio).overwrite, errStale},
 		"Ganesha keeps names too":  {[]string{"Attr_Expiration_Time = 0;", "", "Dir_Chunk = 0;", ""}, (*studio).republish, errStale},

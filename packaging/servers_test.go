@@ -24,8 +24,8 @@ var (
 	ganeshaSettings string
 )
 
-// The manual gives the options for NFS. With those for SMB, Linux caches only what a lease allows.
-const nfsOptions, smbOptions = "vers=4.1,noac,lookupcache=none", "actimeo=0,sync"
+// The manual gives the options for NFS. Without those for SMB, Linux 6.12 holds writes back even if it has no lease.
+const nfsOptions, smbOptions = "vers=4.1,noac,lookupcache=none", "actimeo=0,cache=none"
 
 const password = "lantern"
 
