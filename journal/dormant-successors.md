@@ -60,6 +60,7 @@ The tester's case ran again on four cores, with six nodes, 1,024 shards and a st
 ## What it leaves out
 - **A failure before the owner has noticed the outage,** which takes up to 3.5 s. That includes one event which takes a zone and the bucket together. Consent that is always given would cover it, if witnesses could tell a living owner that its successor never woke.
   Those would have to be asked by every takeover and handoff, and be replaced when they restart.
+- **The same for up to 18 s after throttling,** since pulses then rest. Seed 11334 found that. A resting node now also goes by its overdue requests for data, so this is left only for an idle one.
 - **A second failure in the same outage.** A successor has two replicas and no successor of its own. A node that restarts cannot join without the bucket.
 - **An owner that has consented cannot vouch alone,** until 3 s after the bucket is back.
 - **Mounts of 0.3.0** do not hear of woken successors, and wait as before.

@@ -359,7 +359,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes,
 		Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
 		RecordLife: p.life.Record, RunJob: runJob,
-		BucketFails: func() bool { return p.outage.bucketFails(o.Clock.Now()) || n.member.WithoutBucket() },
+		BucketFails: func() bool { return p.outage.bucketFails(o.Clock.Now(), p.tier) || n.member.WithoutBucket() },
 		ReadConfig: func(ctx context.Context) (*config.Config, error) {
 			stored, err := config.NewStore(o.Bucket, o.Random).Load(ctx)
 			return stored.Config, err

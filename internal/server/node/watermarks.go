@@ -74,7 +74,7 @@ func (n *Node) keepPulse(ctx context.Context, o Options) {
 			rest := began.Before(restUntil)
 			n.parts.outage.pulseBegins(o.Clock.Now())
 			err := watermark.Beat(beat, o.Bucket, c.Cluster, o.Name, n.parts.volume.ID(), o.Random, rest)
-			n.parts.outage.pulseEnds(err)
+			n.parts.outage.pulseEnds(err, rest)
 			n.parts.prober.NotePulse(time.Since(began), err, rest)
 			if errors.Is(err, bucket.ErrThrottled) {
 				restUntil = time.Now().Add(4 * watermark.RestFor)

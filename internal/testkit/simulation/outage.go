@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -37,7 +38,9 @@ func (r *run) outageStorm(random *rand.Rand) error {
 	defer endExcuse()
 	r.CutBucket(simcluster.AllNodes)
 	if oneIn(random, 4) {
-		time.Sleep(OutageNoticed)
+		if time.Sleep(OutageNoticed); r.Bucket.Stats().Throttled > 0 { // An idle node may be sparing the store its requests.
+			time.Sleep(watermark.RestFor)
+		}
 		(&blow{r, random, succeededWithin}).crashAndAwaitSuccessors()
 		r.HealBucket(simcluster.AllNodes)
 	} else {

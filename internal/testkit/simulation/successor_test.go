@@ -78,6 +78,33 @@ func TestFailoverDoesNotWaitForTheBucket(t *testing.T) {
 	}
 }
 
+// Throttling makes a node's pulses and its reads of the configuration rare.
+func TestAnOutageThatFollowsThrottlingIsNoticedByAFlush(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1, FlushAfter: time.Second}, func(w world) {
+		writer, owner, grudging := w.client("writer"), w.owner(ident.Root), quickBucket
+		f := w.newFile(writer, ident.Root, "f", 100)
+		keepWriting := func(span time.Duration) {
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				w.must(f.append(w.ctx, writer, 100))
+			}
+		}
+		grudging.SlowDowns = 0.5
+		w.Bucket.SetOptions(grudging)
+		for w.Joined(ident.NodeName(owner)).Stats().Tier.Throttled == 0 {
+			keepWriting(100 * time.Millisecond)
+		}
+		w.Bucket.SetOptions(quickBucket)
+		keepWriting(2500 * time.Millisecond)
+		w.CutBucket(simcluster.AllNodes)
+		keepWriting(5 * time.Second)
+		w.Kill(simcluster.Target(owner))
+		ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+		defer cancel()
+		w.must(f.append(ctx, writer, 100))
+	})
+}
+
 // The old owner has nothing to flush, and no way to learn that it has been replaced.
 func TestAFlushDoesNotPassOverAWokenSuccessor(t *testing.T) {
 	if ranAlone(t) {
