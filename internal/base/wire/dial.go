@@ -121,11 +121,8 @@ func (c *Client) forget(to endpoint, conn *clientConn, cause error) {
 func (c *Client) dial(conn *clientConn, via string) error {
 	ctx, cancel := context.WithCancelCause(conn.life)
 	defer cancel(nil)
-	done, err := c.handshakes.await(ctx)
-	if err != nil {
-		return err
-	}
-	defer done()
+	done := func() {}
+	defer func() { done() }()
 	timeout := time.AfterFunc(dialTimeout, func() { cancel(errDialTimeout) })
 	defer timeout.Stop()
 	defer time.AfterFunc(time.Duration(callerTimeout.ping)*watchTick, conn.onSilence).Stop()
@@ -141,6 +138,10 @@ func (c *Client) dial(conn *clientConn, via string) error {
 			return err
 		}
 		stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+		if done(); c.handshakes != nil && timeout.Stop() { // The turn comes only now, so that dials to a lost zone take none.
+			done = c.handshakes.await(ctx)
+			timeout.Reset(dialTimeout)
+		}
 		greeted := &viaVersion
 		if via != "" {
 			err = c.greetServer(newClientConn(via, c.clock, nil), raw, viaVersion, tunnelTo+conn.addr+" ", reassured)

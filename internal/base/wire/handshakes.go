@@ -35,20 +35,20 @@ func NewHandshakes(atOnce int) *Handshakes {
 	return &Handshakes{turns: make(chan struct{}, atOnce), ahead: rate.NewLimiter(aheadEachSecond, atOnce)}
 }
 
-// await returns once a handshake may begin.
-func (h *Handshakes) await(ctx context.Context) (done func(), _ error) {
-	if h == nil {
-		return func() {}, nil
-	}
-	defer time.AfterFunc(strainedWait, func() { h.strainedAt.Store(new(time.Now())) }).Stop()
+// await returns once a handshake may begin, or ctx has ended.
+func (h *Handshakes) await(ctx context.Context) (done func()) {
+	began := time.Now()
 	select {
 	case h.turns <- struct{}{}:
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return func() {}
+	}
+	if time.Since(began) >= strainedWait {
+		h.strainedAt.Store(new(time.Now()))
 	}
 	pass := sync.OnceFunc(func() { <-h.turns })
 	overdue := time.AfterFunc(longestHandshakeTurn, pass)
-	return func() { overdue.Stop(); pass() }, nil
+	return func() { overdue.Stop(); pass() }
 }
 
 // awaitSpare returns once there is time for a connection that no call waits for.

@@ -95,3 +95,20 @@ func TestRelayCallsOnlyNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestLateRelaysDoNotMakeAHolderAskAllItsNodes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const nodes, span = 40, 10
+		r := w.widely(nodes)
+		r.keepUsing(2*time.Second, "")
+		w.Net.Pause("n0")
+		w.Net.Pause("n1")
+		before := w.Net.Sent("c0")
+		time.Sleep(span * time.Second)
+		if sent := w.Net.Sent("c0").Messages - before.Messages; sent > nodes*span/2 {
+			w.Errorf("the holder sent %d messages", sent)
+		}
+		w.Net.Resume("n0")
+		w.Net.Resume("n1")
+	})
+}
