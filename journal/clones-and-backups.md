@@ -60,6 +60,16 @@ These are single runs with 3 nodes and 64 shards on four cores of a busy machine
 | A second, after 20 MiB were written | It sends 21 MiB. |
 | Its restore | It takes 7.5 s. |
 
+Later single runs used the same cluster, with the jobs inside it. The shot had 100,000 files of 200 KB, or 20 GB.
+
+| What | Figure |
+| --- | --- |
+| A clone of the live shot, and one from a snapshot | They take 7.3 and 5.3 s, and the bucket grows by 35 and 26 MiB, or under 0.2%. |
+| `shoal rm` | It takes 6.2 s. |
+| A clone whose command and all of whose nodes were killed after 2 s | The repeated command took 14 s from the nodes' start. The tree's count of files was then exact, and `fsck` found nothing. |
+| A backup of 560 MiB under load, killed with 183 MiB sent | The next sends 378 MiB. |
+| One more, after 30 MiB had changed, and in another run 36 MiB | They send 38 and 36 MiB. The latter's restore had the snapshot's bytes, modes, owners, links and times, while the original ran on. |
+
 ## A backup in the middle of an adoption
 
 A snapshot keeps no past rows of the queue of adoption. So a tree that was restored from such a moment had a project with half its files uncounted, and nothing left to count them. We first only documented `fsck --repair`,

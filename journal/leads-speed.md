@@ -32,16 +32,13 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Snapshots and projects
 
-- `clone` and `rm` run in the command. A backup's bytes pass through one machine. Cold reads of a clone go through its owner.
-- The disaster simulator takes no snapshots, and no simulator has ACLs. No test covers a salvaged bank.
-- The cost of 200 snapshots, and that of projects, have not been measured finely enough to show 5%.
+- One node runs a whole clone or removal, and a clone begins again if its shard moves. No command lists the running jobs. A backup's bytes pass through one machine. Cold reads of a clone go through its owner.
+- No seeded simulator has ACLs, or jobs that clone and remove trees. No test covers a salvaged bank.
+- The cost of 200 snapshots, and that of projects, have been measured to within 5% only with small frames.
 - `df` on a cut-off worker is recognised by its program's name.
-- `cli/top.go` and `ops/warm` each resolve paths as `survey.Namer` and `fsop.Resolve` do.
+- `ops/warm` resolves paths as `fsop.Resolve` does.
 
 ## Small faults that testers found
 
-- `shoal immutable` follows a symbolic link, but prints the link's name. It accepts a path inside a mount, and `shoal rm` does not. `O_TMPFILE` succeeds in an immutable folder.
-- `shoal warm` finds nothing below `/.snapshots`. `shoal backup --dir` accepts a target inside the tree's own prefix.
+- `shoal immutable` follows a symbolic link, but prints the link's name. `O_TMPFILE` succeeds in an immutable folder.
 - The share of reads that cross a zone counts the owners' own fills, so `status` can show over 100%.
-- `30d` is refused as a duration.
-- At 2.5 snapshots a second, unflushed bytes grew 200 s old. Four minutes after all snapshots of a faulted run were deleted, the bucket still had twice the live bytes, perhaps by L14.

@@ -82,3 +82,4 @@ Each run had 6 nodes, 4 mounts and 16 workers on a machine of 32 cores, with tas
 | In a plain folder, with ACLs allowed | 3.07 | 2.40 | 3.60 |
 
 No cost of projects shows. But each run had only 36 to 71 tasks, and the machine's host was busy, so these runs cannot resolve 5%. Projects did not make anything faster.
+[A later run of 1,543 tasks](snapshots.md#render-night-beside-200-snapshots), with small frames, put the cost at under 2%.

@@ -78,3 +78,36 @@ These are single runs on four cores of a busy machine, with 1,024 shards and a b
 The first diff took 6 s, while a build ran beside it, and 5.2 s after the restart. It built and sorted both listings of each changed folder, and scanned the common parent once for each.
 It now picks the changed names by their stamps, and scans each parent once. We did not time those two changes apart.
 The sizes in `list` took 7 s, since a walk reads whole runs from the bucket. They take 0.05 s now that a shard without past chunks is not walked.
+
+### Render night beside 200 snapshots
+
+Three clusters ran at once on the same four cores of a very busy machine, so that each met the same noise. Each had 3 nodes, 4 mounts and 64 shards, with its folders in memory and a bucket without delay.
+Each ran 1,543 of the light tasks that a small machine gets, at 2.2 a second, with frames of 250 to 625 KB. No frame was deleted, and there was no resize. This is one run.
+
+| Cluster | Mean wait | Median | p99 | Tasks a CPU-second |
+| --- | --- | --- | --- | --- |
+| plain | 257 ms | 231 ms | 654 ms | 3.95 |
+| with 200 snapshots of its inputs, and 3 more during the run | 260 ms | 235 ms | 614 ms | 3.88 |
+| in a project with quotas, and with the audit log on | 258 ms | 233 ms | 648 ms | 3.90 |
+
+Two tries with whole frames on 32 cores gave no comparison. In the first, our script gave the load too little time to get ready, and the second ran out of time.
+
+### The pause with 4,000 clients
+
+A trial build timed each shard from its pause until it went on. 4,000 Go clients, and 3 to 6 nodes with 1,024 shards, shared four cores of a machine whose load average was about 120.
+Over 101 attempts, an attempt's longest pause had a median of 28 ms. Five first attempts took over 100 ms, and the longest 149 ms. A pause ends by a timer at 50 ms, so we take those for waits for a processor.
+
+### Space after deletion
+
+Three nodes held 60 files of 2 MiB, which a job kept changing while over 700 snapshots were taken in 230 s. A node was killed on the way. All snapshots were then deleted. These are single runs.
+
+| The job | The bucket three minutes later, against the live bytes |
+| --- | --- |
+| replaces whole files | It fell from 7.7 to 1.01 times. |
+| mostly overwrites 64 KiB in place | It stayed at 1.35 times. Without any snapshot or kill it fell to 1.10. |
+| the same, and a worker died before the node | It stayed at 2.5 times, with 44 removed files kept for that worker. That is [L14](bugs/L14-a-dead-worker-keeps-deleted-files.md). |
+
+No past row was left in the second case. Each snapshot turns a few overwrites into a layer of their own, where one flush would have written the chunk afresh. Layers may take a chunk up to twice its size.
+Rewriting sooner would multiply what snapshots keep, so we left that.
+
+In those runs unflushed bytes also grew 207 s old, since a chunk's versions are flushed one after the other. Each snapshot now brings a flush forward by a second. The first case ran with that, and its oldest bytes were 46 s old while the job wrote.
