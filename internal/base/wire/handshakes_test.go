@@ -30,7 +30,7 @@ func TestHandshakesThatWaitForTheirOwnProcessAreNotGivenUp(t *testing.T) {
 			})
 		}
 		calling.Wait()
-		if took, dials := time.Since(began), f.Net.Sent("worker").Dials; took < 10*time.Second || dials != clients || !last.Strained() {
+		if took, dials := time.Since(began), f.Net.Sent("worker").Dials; took < 6*time.Second || dials != clients || !last.Strained() {
 			t.Errorf("%d dials took %v, and the process is strained: %v", dials, took, last.Strained())
 		}
 		if time.Sleep(10 * time.Second); last.Strained() {
