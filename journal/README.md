@@ -19,6 +19,7 @@ A file describes the code as it was then, and may use names that have since chan
 - [Render night on separate machines](separate-machines.md)
 - [Serving a crowd without losing the nodes](crowds.md)
 - [Idle traffic that does not grow with the cluster](idle-traffic.md)
+- [Connections among 20,000 clients and 300 nodes](connections.md)
 - [One busy shard, and its handoff](one-busy-shard.md)
 - [How an owner hides changes, and what it does not keep](owner.md)
 - [The commit pipeline](commit-pipeline.md)

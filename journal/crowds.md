@@ -30,5 +30,22 @@ On a quiet EPYC, with four nodes of one core each, 5,000 clients were served in 
 - In both runs of 5,000, one node was put on probation because clients found it slow. A node now reports that clients have queued, and is not blamed for that.
 - We took the pipe for proof that the process had caught up. But the runtime also polls every 10 ms while it is busy, so costly calls piled up behind the turnstile. A slow look is now repeated, up to four times.
 
+## Twice the crowd
+2,500 clients on four nodes that share one core stand for 10,000 for each core, and fit the limit on descriptors. Connecting was never the trouble. Once calls waited 3 s at the turnstile, three things went wrong.
+
+- Pings waited there too, so clients dropped their connections and dialled again. The node now sends a pong for a call that waits, and the client then asks for no tables and sends it no heartbeats.
+- A change's deadline passed while it waited, and so did each new one. The answer to a request for a deadline now goes round the turnstile.
+- The turnstile counted reads, and a listing's work came after its read. A round now waits until the last one's calls have begun.
+
+The longest waits are in seconds, on a busy Xeon. The changes were measured together.
+
+| | connect and read | create | list | nodes |
+| --- | --- | --- | --- | --- |
+| before, two runs | 12, 12 | 15, 17 | 80, 7 | all four down; one on probation |
+| after, three runs | 8, 13, 17 | 3, 10, 6 | 3, 6, 4 | all in service |
+| 4,000 clients | 31 | 22 | 30 | none down, and one on probation for stalling |
+
+With 4,000, reassurances at first took a fifth of the core and fell due together, and a node was declared down in one run of two. They now come at random times, up to 4 s apart.
+
 ## Open
 A full handshake cost a node about 0.75 ms, and 60% of its time in the crowd. One connection for each client and node would save most of the second handshake, and half the descriptors.

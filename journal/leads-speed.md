@@ -4,9 +4,8 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Resizing and crowds
 
-- Twice the crowd of [the measurement](crowds.md) had nodes declared down. The queue counts reads of sockets, and not the work behind them. Expired leases renew directly with each node. The guard on descriptors and `Clients.Queued` have no test.
-- 300 nodes sent 76 MB/s just after growing, over 137,500 connections. Nothing closes an idle connection.
-- A create holds its shard's lock for 65 µs. Try combining in `Submit`, dropping the second `Get` of each written key, and decoding outside the lock. That should also mend the p99 that the shared lock costs.
+- A client's first task on a large cluster needs a full handshake with each node that it touches. Tickets that any node could resume would save the signatures. A holder also has a goroutine for each node's heartbeats, where one would do.
+- A look-up spends 5% of a node's time in the overlay's B-tree, and 3% in reading the clock.
 - Changes of listings, batched transactions in a burst, and 4,096 shards by default are not built.
 
 ## Writes

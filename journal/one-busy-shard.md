@@ -29,6 +29,19 @@ The limit is the work under the lock, about 65 µs on the Xeon: a third plans th
 
 With 1,024 shards on three nodes, the EPYC now gives 232,000 to 246,000 a second, and d660234 gives 296,000 to 308,000. The rest is spread over allocations and the longer path of a change. `GOGC=400` on the nodes gained nothing.
 
+## Combining, and fewer early answers
+Nodes and clients shared five busy cores here. Each pair ran in turn, twice, and the gains are no finer than the noise of about 10%.
+
+| change | creates on one shard | `bench metadata` |
+| --- | --- | --- |
+| The holder of the lock stages all who wait. | 8 to 11% | On one shard, the p99 fell from 39 to 25 ms, in one run. |
+| An inode is decoded once, a change reads each key once, and a replica's reports to a client share a write. | 7 to 8% | 1 to 26% |
+| There are no early answers while commits take five times their quickest. | -5 to 12% | 10 to 12% |
+| Lease keys without padding, which hash faster; not kept | none | none |
+| A build guided by a profile; not kept, since it takes four CPU-minutes | 7 to 13% | -4 to 9% |
+
+With no early answers at all, both gained about 20%. Their three messages save half a round trip, which is at most a tenth of a commit when they are left out.
+
 ## The pause
 Holder sets are copied while the old owner serves, 1,024 keys under each hold of the lock, and the pause carries those that have changed. `BenchmarkPause` times export and import of a full table with 1,000 changed keys, without a network.
 
