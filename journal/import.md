@@ -16,7 +16,9 @@ A file of over 1 MiB is made without a name, and a link names it last. `Link.Rep
 | Write under a private name, and rename | A killed import leaves names behind, and with shares nobody knows whether their maker is dead. An export must do so, since NFS has no `O_TMPFILE`. |
 | An envelope of many changes in one message | It was the plan, and was not built. 256 changes are in flight, so connections and journals already join them into few writes and syncs. In a node's profile, building and staging records took 29%, and an envelope saves none of that. Reading requests took about 4%, and TLS and sockets about 18%, journals included. |
 
-The limit is thus 256 changes for each commit's time, which is 50,000 a second at 5 ms, or else the nodes' processors.
+The limit is thus 256 changes for each commit's time, which is 50,000 a second at 5 ms, or else the nodes' processors. Four cores made 13,000 entries a second, so the guess for 32 was 40,000.
+They made 20,000, with about a third of the cores busy, so a change took some 13 ms. Why is not known. The suspects are the one disk that all six journals sync, and that a node builds one client's records on one goroutine.
+More changes in flight, by an envelope or by several clients in one command, are the next thing to try.
 
 ## Small folders share a shard
 
