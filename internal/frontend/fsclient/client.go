@@ -236,6 +236,7 @@ func (c *Client) awaitTable(ctx context.Context, limit time.Duration) error {
 // File locks and write leases that are still held stay, for a successor, until a rival breaks them.
 // It returns once every change that was under way is over.
 func (c *Client) Close() {
+	c.refunds.finish(c.life)
 	c.spawnMu.Lock()
 	first := c.life.Err() == nil
 	c.stop()

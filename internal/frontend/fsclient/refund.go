@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -41,6 +42,13 @@ func (c *Client) refund(ino ident.Ino) {
 		c.refunds.underWay.Delete(answered)
 		close(answered)
 	})
+}
+
+// finish gives the refunds that are under way a moment, before the client's end cuts them off.
+func (r *refunds) finish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	r.madeSince(ctx, 0)
 }
 
 // madeSince waits for the refunds that are under way, and reports whether there have been more than a count.

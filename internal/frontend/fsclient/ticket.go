@@ -163,14 +163,13 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	if err := c.awaitWithdrawn(ctx, change.Subject().Shard()); err != nil {
 		return fsop.Result{}, err
 	}
+	leave := func() {}
 	if change.Background = c.background != nil; change.Background {
 		change.For, _ = ctx.Value(principalKey{}).(*fsop.Principal)
 		c.Slow(ctx, change.User.UID, len(payload))
-		leave, err := c.background.windowFor(payload).enter(ctx, c.clock)
-		if err != nil {
+		if leave, err = c.background.windowFor(payload).enter(ctx, c.clock); err != nil {
 			return fsop.Result{}, err
 		}
-		defer leave()
 	}
 	if err := c.tickets.issue(ctx, change); err != nil {
 		return fsop.Result{}, err
@@ -182,7 +181,9 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	result, err = c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
 	erase()
-	if c.tickets.settle(change); err == syscall.EDQUOT && c.refunds.madeSince(ctx, refunds) { //nolint:errorlint // errnos are bare
+	c.tickets.settle(change)
+	leave()                                                         // A refund and a second try each need a ticket and a turn of their own.
+	if err == syscall.EDQUOT && c.refunds.madeSince(ctx, refunds) { //nolint:errorlint // errnos are bare
 		return c.change(ctx, change, payload)
 	}
 	return result, err
