@@ -16,9 +16,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -154,6 +156,9 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 			return err
 		}
 		defer client.Close()
+		if err := checkOutsideMounts(ctx, trees.NewJob(client, user), credential, args[c.pathAt]); err != nil {
+			return err
+		}
 		showing, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
@@ -178,6 +183,15 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
+// checkOutsideMounts refuses a path through a mount, which would mean something else to a share on a machine without that mount.
+func checkOutsideMounts(ctx context.Context, finder *trees.Job, credential *creds.Credential, given string) error {
+	meant := []string{given + "/"}
+	if err := leaveMounts(ctx, finder, credential, meant); err != nil || meant[0] == given+"/" {
+		return err
+	}
+	return fmt.Errorf("%q is inside a mount, but PATH starts at the file system's root, so write %q if you mean that", given, path.Clean(meant[0]))
+}
+
 func describeTransfer(counts *transfer.Counts, began time.Time) string {
 	checked, bytes, seconds := counts.Checked.Load(), counts.CopiedBytes.Load(), time.Since(began).Seconds()
 	return fmt.Sprintf("%s checked (%s/s), %s copied, %s (%s/s), %s failed", humanize.Comma(checked), humanize.Comma(int64(float64(checked)/seconds)),
@@ -200,6 +214,7 @@ func (c *transferCommand) printSummary(out io.Writer, began time.Time) {
 		}
 	}
 	remark(counts.Mended.Load(), "had the right size and time, but other bytes. --verbose shows such files as \"mend\".")
+	remark(counts.Unknown.Load(), "of the listed paths are in neither tree. Unless they were removed, check that the list starts at the source folder.")
 	remark(counts.Narrowed.Load(), "have ACLs, which this tree does not allow, so their copies grant less. Run `shoal acl enable` and repeat the command to keep them.")
 	remark(counts.Disowned.Load(), "could not keep their owner or their group. That takes root, with a credential that does not squash it.")
 }

@@ -75,9 +75,9 @@ func (e *entry) seemsCopied() bool {
 }
 
 // doubts reports whether the bytes of a file that seems copied must be compared. They must if the original has changed since its
-// copy last did, and nothing shows how: a program may have written it and put its time back.
+// copy last did: whatever else shows, a program may also have written it and put its time back.
 func (j *Job) doubts(e *entry) bool {
-	return e.from.hasBytes() && (j.Verify || e.from.Ctime > e.old.Ctime && e.old.hasAttrsOf(e.want))
+	return e.from.hasBytes() && (j.Verify || e.from.Ctime > e.old.Ctime)
 }
 
 func (n *node) hasBytes() bool { return n.Type() == syscall.S_IFREG && n.Size > 0 }
@@ -243,7 +243,9 @@ func (j *Job) empty(ctx context.Context, dir *node) (listed bool) {
 	} else if err == nil {
 		err = j.target.describe(ctx, dir)
 	}
-	if err != nil {
+	if isGone(err) { // Another share has deleted it.
+		return true
+	} else if err != nil {
 		j.fail(ctx, dir, fmt.Errorf("it cannot be deleted: %w", err))
 		return false
 	}

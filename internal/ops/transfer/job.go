@@ -69,6 +69,8 @@ type Counts struct {
 	// Checked counts the source's files and folders, of which some are Copied, and some have only their attributes Restated.
 	Checked, Copied, Restated atomic.Int64
 	Mended, Deleted, Failed   atomic.Int64
+	// Unknown counts the listed paths that neither tree has.
+	Unknown atomic.Int64
 	// Narrowed have lost an ACL, and Disowned their owner or their group.
 	Narrowed, Disowned         atomic.Int64
 	CopiedBytes, ComparedBytes atomic.Int64
@@ -185,13 +187,14 @@ func (j *Job) run(ctx context.Context, from, to *node) error {
 	return context.Cause(ctx)
 }
 
-// checkNotEmptied guards against a source that is not mounted.
+// checkNotEmptied guards against a source that is not mounted, or is a blank volume.
 func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
-	if originals, err := j.source.list(ctx, from); len(originals) > 0 || err != nil {
+	counts := func(n *node) bool { return n.name != "lost+found" && !j.isExcluded(n.name) }
+	if originals, err := j.source.list(ctx, from); slices.ContainsFunc(originals, counts) || err != nil {
 		return nil // The walk meets the error again.
 	}
 	copies, err := j.target.list(ctx, to)
-	if len(copies) > 0 {
+	if slices.ContainsFunc(copies, counts) {
 		return errors.New("the source is empty, so --delete would remove everything: check that it is mounted, or remove the copy yourself")
 	}
 	return err

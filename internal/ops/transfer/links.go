@@ -57,7 +57,8 @@ func (j *Job) addLink(ctx context.Context, e *entry) {
 // others may be elsewhere in the tree. Each share that has one name of a file sees to them all, so none relies on another.
 func (j *Job) finishLinks(ctx context.Context, from, to *node) {
 	if len(j.links.waiting) > 0 && (j.Shares > 1 || j.Only != nil) {
-		j.walk(ctx, &folder{from: from, to: new(*to), only: j.findOtherNames(ctx, from), everyShare: true, doubtful: true})
+		others, doubtful := j.findOtherNames(ctx, from)
+		j.walk(ctx, &folder{from: from, to: new(*to), only: others, everyShare: true, doubtful: doubtful})
 	}
 	for _, all := range j.links.waiting {
 		j.files <- func() { j.copyLinked(ctx, all) }
@@ -65,7 +66,8 @@ func (j *Job) finishLinks(ctx context.Context, from, to *node) {
 }
 
 // findOtherNames lists the source's folders until it has all the names that the waiting files lack. It describes no file.
-func (j *Job) findOtherNames(ctx context.Context, top *node) Selection {
+func (j *Job) findOtherNames(ctx context.Context, top *node) (_ Selection, doubtful bool) {
+	var unlisted atomic.Bool
 	var lacking atomic.Int64
 	known, found := map[fileID]names{}, Selection{}
 	for file, all := range j.links.waiting {
@@ -78,7 +80,10 @@ func (j *Job) findOtherNames(ctx context.Context, top *node) Selection {
 	var tasks sync.WaitGroup
 	var search func(dir *node)
 	search = func(dir *node) {
-		entries, _ := j.source.list(ctx, dir) // No name is copied from where it cannot be listed.
+		entries, err := j.source.list(ctx, dir)
+		if err != nil { // No name is copied from where it cannot be listed.
+			unlisted.Store(true)
+		}
 		for _, n := range entries {
 			switch all := known[n.id()]; {
 			case lacking.Load() <= 0 || j.isExcluded(n.name):
@@ -94,7 +99,7 @@ func (j *Job) findOtherNames(ctx context.Context, top *node) Selection {
 	}
 	search(top)
 	tasks.Wait()
-	return found
+	return found, unlisted.Load()
 }
 
 // copyLinked copies a file under one name, and links the others to that. All shares pick the same name, so they agree on the copy.

@@ -40,3 +40,11 @@ func (s Selection) with(inside string) Selection {
 	s[name] = below.with(rest)
 	return s
 }
+
+// paths counts those that were selected, apart from any that lie below another.
+func (s Selection) paths() (count int64) {
+	for _, below := range s {
+		count += below.paths()
+	}
+	return max(count, 1)
+}

@@ -105,8 +105,10 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 			j.fail(ctx, &node{parent: f.from, name: e.name}, e.err)
 		case e.from == nil && f.only != nil && !j.Delete:
 			j.fail(ctx, &node{parent: f.from, name: e.name}, errNotInSource)
+		case e.from == nil && e.old == nil:
+			j.Counts.Unknown.Add(f.only[e.name].paths())
 		case e.from == nil:
-			if e.old != nil && (j.mayDelete(f) || strings.HasPrefix(e.name, partialPrefix) && !e.old.IsDir()) {
+			if j.mayDelete(f) || strings.HasPrefix(e.name, partialPrefix) && !e.old.IsDir() {
 				j.start(ctx, f, func() { j.delete(ctx, f, e.old) })
 			}
 		case !e.from.IsDir():

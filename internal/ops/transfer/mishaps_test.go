@@ -1,0 +1,128 @@
+package transfer_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/ops/transfer"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+// limit makes /show a project with a quota. overcharged returns what that is charged beyond the files that have names.
+func (s studio) limit(bytes int64, script func(overcharged func() int64)) {
+	projects, err := s.Admin().Projects(s.ctx)
+	s.must(err, s.worker.Mkdir("show", 0o755))
+	defer projects.Close()
+	_, err = projects.Create(s.ctx, "/show", func(project.Usage) {})
+	s.must(err)
+	_, err = projects.SetQuota(s.ctx, "/show", &bytes, nil)
+	s.must(err)
+	script(func() int64 {
+		show, err := projects.Find(s.ctx, "/show")
+		s.must(err)
+		walker, err := s.Client(s.ctx, "walker", "a")
+		s.must(err)
+		used, err := simcluster.Walk(s.ctx, walker, show.ID.Top())
+		s.must(err)
+		return show.Bytes - used.Bytes
+	})
+}
+
+func TestAnImportThatGivesWayEndsAtAQuota(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.limit(3<<20, func(func() int64) {
+			for i := range 6 {
+				s.write(fmt.Sprint("frame", i), 2<<20)
+			}
+			s.sh("mkdir later; for i in $(seq 50); do head -c 40K frame0 > later/$i; done")
+			ctx, stop := context.WithTimeout(s.ctx, 20*time.Second)
+			var render sync.WaitGroup
+			defer render.Wait()
+			defer stop()
+			render.Go(func() {
+				for s.worker.WriteFile("show/log", nil, 0o644) == nil && clock.Sleep(ctx, 10*time.Millisecond) == nil {
+				}
+			})
+			time.Sleep(time.Second)
+			o := newOutcome(plain)
+			if err := o.Import(ctx, s.mover, s.user, s.local("old"), "/show"); err != nil || len(o.failed) < 5 {
+				t.Errorf("the import ends with %v, and names %v", err, o.failed)
+			}
+		})
+	})
+}
+
+func TestAnUnfinishedFileIsRefundedAlthoughItsClientEndsAtOnce(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.limit(2<<20, func(overcharged func() int64) {
+			show, err := s.mover.Bulk(0).Lookup(s.ctx, s.mover.Facts().Root, "show")
+			s.must(err)
+			made, err := s.mover.Bulk(0).Create(s.ctx, s.user, fsop.Create{Dir: show.Ino, Mode: syscall.S_IFREG, Unnamed: true}, nil)
+			s.must(err)
+			file := s.mover.Open(made.Ino)
+			_, err = file.Write(s.ctx, s.user, []byte("a part"), 0)
+			s.must(err)
+			file.Close()
+			s.mover.Close()
+			if bytes := overcharged(); bytes != 0 {
+				t.Errorf("the project is charged for %d bytes that it lacks", bytes)
+			}
+		})
+	})
+}
+
+func TestANewModeDoesNotHideNewBytes(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("echo one > texture; touch -d @1000 texture")
+		s.in(plain)
+		s.out(plain)
+		const path = "show/texture"
+		s.must(s.worker.WriteFile(path, []byte("two\n"), 0), s.worker.Chtimes(path, time.Unix(1000, 0), time.Unix(1000, 0)), s.worker.Chmod(path, 0o444))
+		s.wantChanges(s.out(plain), "mend texture")
+	})
+}
+
+func TestASourceWithNothingToCopyDeletesNothing(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		mirror := transfer.Options{Delete: true, Exclude: []string{".snapshot"}}
+		s.sh("mkdir .snapshot lost+found")
+		s.in(mirror)
+		s.in(mirror)
+		s.must(s.worker.WriteFile("show/frame", nil, 0o644))
+		if o := newOutcome(mirror); o.Import(s.ctx, s.mover, s.user, s.local("old"), "/show") == nil || o.Changes() > 0 {
+			t.Errorf("a blank volume is mirrored: %q", o.changed)
+		}
+	})
+}
+
+func TestListedPathsThatNeitherTreeHasAreCounted(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("touch kept removed")
+		s.in(plain)
+		s.sh("rm removed")
+		only, err := transfer.Select("/old", []string{"old/kept", "old/shot/frame", "kept ", "removed"})
+		s.must(err)
+		if unknown := s.in(transfer.Options{Only: only, Delete: true}).Counts.Unknown.Load(); unknown != 3 {
+			t.Errorf("%d paths are unknown", unknown)
+		}
+	})
+}
+
+func TestAHardLinkReplacesAFolderOfAnotherShare(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("for d in a b c d e f; do mkdir -p $d/hero/v1; done")
+		s.in(plain)
+		s.sh("touch hero; for d in a b c d e f; do rm -r $d/hero; ln hero $d; done")
+		for share := range 2 {
+			s.in(transfer.Options{Share: share, Shares: 2, Delete: true})
+		}
+		s.wantSame()
+	})
+}
