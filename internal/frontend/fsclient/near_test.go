@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/ops/warm"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -91,4 +92,30 @@ func TestAFrameThatWasFlushedInMidWriteIsReadWithoutTheBucket(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAZoneLoadsAChangedChunkFromItsReplicaAndTheBucket(t *testing.T) {
+	for flushes := 1; flushes <= 2; flushes++ { // The changes are in the log, and then in a layer.
+		withFreshFile(t, func(t *testing.T, f *freshFile) {
+			operator := f.cluster.Admin()
+			f.check(operator.Flush(t.Context(), nil))
+			f.data[77], f.data[4<<20+77] = ^f.data[77], ^f.data[4<<20+77]
+			for _, offset := range []int{77, 4<<20 + 77} {
+				_, err := f.writer.Write(t.Context(), fsop.User{}, f.data[offset:][:1], uint64(offset))
+				f.check(err)
+			}
+			if time.Sleep(time.Second); flushes == 2 {
+				f.check(operator.Flush(t.Context(), nil))
+			}
+			router, err := operator.Router(t.Context())
+			f.check(err)
+			defer router.Close()
+			f.zone = f.farZone()
+			_, err = warm.Trees(t.Context(), warm.Options{Client: operator.Client, Router: router, Zones: []ident.Zone{f.zone}}, "/")
+			f.check(err)
+			if f.readAll(f.reader()); f.traffic().CrossZoneBytes > 100 {
+				t.Errorf("after %d flushes %d bytes crossed a zone", flushes, f.traffic().CrossZoneBytes)
+			}
+		})
+	}
 }

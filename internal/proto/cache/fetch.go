@@ -267,7 +267,7 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, f *flight) (chu
 	if p.table.Epoch > 0 && p.table.CacheID != name.Cache {
 		return chunk.Summed{}, wire.Errorf(wire.Stale, "%v is from before a restore, or of another file system", name)
 	}
-	return s.locate(ctx, name, func(location chunk.Location) (chunk.Summed, error) { return s.fromPackInTurn(ctx, f, name, location) })
+	return s.locate(ctx, name, f.reach, func(location chunk.Location) (chunk.Summed, error) { return s.fromPackInTurn(ctx, f, name, location) })
 }
 
 // source returns the node to fill from, or nil. That is the zone's holder. A popular chunk travels down a tree, so that no
@@ -302,11 +302,11 @@ func (s *Service) ask(ctx context.Context, addr string, stretch int, name chunk.
 }
 
 // locate asks the owner for a chunk or its place, and again if compaction removes that place first.
-func (s *Service) locate(ctx context.Context, name chunk.Name, fromPack func(chunk.Location) (chunk.Summed, error)) (chunk.Summed, error) {
+func (s *Service) locate(ctx context.Context, name chunk.Name, within reach, fromPack func(chunk.Location) (chunk.Summed, error)) (chunk.Summed, error) {
 	var gone chunk.Location
 	var goneErr error
 	for badCopies := 0; ; {
-		location, whole, err := s.askOwner(ctx, name)
+		location, whole, err := s.askOwner(ctx, name, within)
 		switch {
 		case errors.Is(err, syscall.ESTALE):
 			return chunk.Summed{}, wire.Errorf(wire.Stale, "the file of %v is gone", name)

@@ -76,13 +76,14 @@ func (s *Service) isInLog(ctx context.Context, name chunk.Name) bool {
 func (s *Service) readsNear() bool { return level.NearReads.Open(s.placements.current().table.Level) }
 
 // askOwner returns a chunk's place in a pack, or else its bytes. If those fail their checksums, the error is errBadCopy.
-func (s *Service) askOwner(ctx context.Context, name chunk.Name) (chunk.Location, chunk.Summed, error) {
+// Within ownZone, the packed parts of a changed or cloned chunk come from the bucket too.
+func (s *Service) askOwner(ctx context.Context, name chunk.Name, within reach) (chunk.Location, chunk.Summed, error) {
 	for refer := s.readsNear(); ; refer = false {
 		var reply *fsop.LocateReply
 		var payload []byte
 		err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
 			if refer {
-				reply, payload, err = fsop.LocateNear.Call(ctx, s.peers, addr, &fsop.LocateRequest{Name: name, Zone: s.self.zone})
+				reply, payload, err = fsop.LocateNear.Call(ctx, s.peers, addr, &fsop.LocateRequest{Name: name, Zone: s.self.zone, FromPacks: within == ownZone})
 			} else {
 				reply, payload, err = fsop.Locate.Call(ctx, s.peers, addr, &name)
 			}
@@ -101,7 +102,7 @@ func (s *Service) askOwner(ctx context.Context, name chunk.Name) (chunk.Location
 			s.fromOwner.Add(1)
 			return chunk.Location{}, whole, nil
 		}
-		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length}); data != nil {
+		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length, FromPacks: within == ownZone}); data != nil {
 			s.fromOwner.Add(1)
 			return chunk.Location{}, chunk.AddSums(name, data), nil
 		}

@@ -115,6 +115,8 @@ type FreshRequest struct {
 	Offset, Length uint32 // within the chunk's length, and at most MaxIO
 	// Zone, unless it is empty, lets the owner name the log's replica there in place of sending the bytes.
 	Zone ident.Zone
+	// FromPacks lets a replica read from the bucket what the log does not have. Only a node may set it.
+	FromPacks bool
 }
 
 // LeastNearRead is the size from which crossing a zone costs more than the round trip that avoids it.
@@ -133,8 +135,9 @@ func (r *FreshReply) Lent() wire.Lent { return r.Buffer }
 
 // LocateRequest comes from a cache node in Zone.
 type LocateRequest struct {
-	Name chunk.Name
-	Zone ident.Zone
+	Name      chunk.Name
+	Zone      ident.Zone
+	FromPacks bool // as in FreshRequest
 }
 
 // LocateReply says where a pack holds a chunk. If the chunk is not yet in a pack, Location is zero and the payload is

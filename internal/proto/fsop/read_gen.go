@@ -258,8 +258,8 @@ func (z FreshReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FreshRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -272,6 +272,7 @@ func (z *FreshRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Zone")
 		return
 	}
+	o = msgp.AppendBool(o, z.FromPacks)
 	return
 }
 
@@ -316,6 +317,14 @@ func (z *FreshRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FromPacks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FromPacks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -330,7 +339,7 @@ func (z *FreshRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FreshRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + z.Zone.Msgsize()
+	s = 1 + z.Name.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + z.Zone.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -886,8 +895,8 @@ func (z *LocateReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -898,6 +907,7 @@ func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Zone")
 		return
 	}
+	o = msgp.AppendBool(o, z.FromPacks)
 	return
 }
 
@@ -926,6 +936,14 @@ func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FromPacks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FromPacks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -940,7 +958,7 @@ func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LocateRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize()
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -99,8 +99,8 @@ func (o *owner) locate(ctx context.Context, req *fsop.LocateRequest) (*fsop.Loca
 			}
 			return nil
 		}
-		if reply.Near = nearReplica(o, recipe, recipe.Length, req.Zone); reply.Near != "" {
-			reply.Length = recipe.Length
+		if near := nearReplica(o, recipe, recipe.Length, req.Zone); near != "" && (req.FromPacks || recipe.OnlyInLog()) {
+			reply.Near, reply.Length = near, recipe.Length
 			return nil
 		}
 		data, err := o.forClient().assembleRange(ctx, name.Index*chunk.Size, uint64(recipe.Length), first, recipe)

@@ -61,7 +61,7 @@ func (in *invitations) admit(file *fsop.Attr, reader ident.Client) bool {
 
 // readFresh sends unflushed bytes of a chunk to one of its first readers, or names the replica in that reader's zone.
 func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.FreshReply, [][]byte, error) {
-	recipe, err := freshRecipe(ctx, o, req, fsop.MaxIO)
+	recipe, err := freshRecipe(ctx, o, req, fsop.MaxIO, false)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -75,9 +75,9 @@ func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.Fr
 	return &fsop.FreshReply{Sum: chunk.Sum(parts...)}, parts, nil
 }
 
-// freshRecipe describes up to limit bytes of a chunk that only the log has. Like locate, it reads no attributes, so no intent
-// holds it back.
-func freshRecipe(ctx context.Context, o *owner, req *fsop.FreshRequest, limit uint32) (recipe *namespace.Recipe, _ error) {
+// freshRecipe describes up to limit bytes of a chunk, which only the log must have unless evenPacked. Like locate, it reads no
+// attributes, so no intent holds it back.
+func freshRecipe(ctx context.Context, o *owner, req *fsop.FreshRequest, limit uint32, evenPacked bool) (recipe *namespace.Recipe, _ error) {
 	name := req.Name
 	if req.Length > limit || req.Offset > chunk.Size-req.Length {
 		return nil, wire.Errorf(wire.Invalid, "%d bytes at %d are too many, or outside a chunk", req.Length, req.Offset)
@@ -89,7 +89,7 @@ func freshRecipe(ctx context.Context, o *owner, req *fsop.FreshRequest, limit ui
 		recipe, err = v.Recipe(name.Ino, name.Index, req.Offset, req.Offset+req.Length)
 		return err
 	})
-	if err == nil && (name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || !recipe.OnlyInLog()) {
+	if err == nil && (name.Cache != o.cacheID() || name.Version == 0 || recipe.Name.Version != name.Version || !evenPacked && !recipe.OnlyInLog()) {
 		err = wire.Errorf(wire.Stale, "%v has been flushed or replaced", name)
 	}
 	return recipe, err

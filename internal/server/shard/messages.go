@@ -16,7 +16,7 @@ import (
 //msgp:vartuple handoffRequest previewReply copyReply runRequest workingSetPage transferReply recordAge prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
-// excerptsReply says where in the log the bytes of a range are. What no excerpt covers is zeros.
+// excerptsReply says where the bytes of a range are. What no excerpt covers is zeros.
 type excerptsReply struct {
 	Excerpts []excerpt // in order of record
 }
@@ -26,6 +26,9 @@ type excerpt struct {
 	Segment          ident.Epoch
 	Record           ident.Pos
 	From, To, Length uint32
+	// Without a Segment, the source is the base or the layer that has this name and place.
+	Name     chunk.Name
+	Location chunk.Location
 }
 
 type prepareRequest struct {

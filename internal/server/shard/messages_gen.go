@@ -163,8 +163,8 @@ func (z copySerial) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *excerpt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Segment.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Segment")
@@ -178,6 +178,16 @@ func (z *excerpt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.From)
 	o = msgp.AppendUint32(o, z.To)
 	o = msgp.AppendUint32(o, z.Length)
+	o, err = z.Name.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
+	}
 	return
 }
 
@@ -230,6 +240,22 @@ func (z *excerpt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Name.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -244,7 +270,7 @@ func (z *excerpt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *excerpt) Msgsize() (s int) {
-	s = 1 + z.Segment.Msgsize() + z.Record.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Segment.Msgsize() + z.Record.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + z.Name.Msgsize() + z.Location.Msgsize()
 	return
 }
 

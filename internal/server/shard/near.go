@@ -14,7 +14,7 @@ import (
 )
 
 // Unflushed bytes are in every zone already, in the log's replicas. So an owner sends a reader in another zone to the replica
-// there, and tells that replica which records to copy from.
+// there, and tells that replica which records to copy from. If nobody waits, the replica also reads a chunk's other parts from the bucket.
 
 var excerptsMethod = wire.Method[fsop.FreshRequest, excerptsReply]{ID: 610, Name: "excerpts", Role: creds.Node}
 
@@ -28,18 +28,23 @@ func (h *Host) serveNearReads() {
 
 // nearReplica returns the address at which a reader in a zone had better get so many bytes of a recipe, or "".
 func nearReplica(o *owner, recipe *namespace.Recipe, length uint32, zone ident.Zone) string {
-	spans := recipe.Spans
-	if length < fsop.LeastNearRead || !recipe.OnlyInLog() || len(spans) == 0 || len(spans) > mostExcerpts || !level.NearReads.Open(o.host.config.Load().Level) {
+	if length < fsop.LeastNearRead || len(recipe.Spans) > mostExcerpts || !level.NearReads.Open(o.host.config.Load().Level) {
 		return ""
 	}
-	if newest := o.log.ReplicaIn(zone, spans[0].Record); newest == o.log.ReplicaIn(zone, spans[len(spans)-1].Record) {
-		return newest
+	oldest, newest := o.log.Committed()+1, ident.Pos(0) // If it needs no record, the present segment's replica will do.
+	for _, span := range recipe.Spans {
+		if _, packed := recipe.Packed(span.Record); !packed {
+			oldest, newest = min(oldest, span.Record), max(newest, span.Record)
+		}
+	}
+	if addr := o.log.ReplicaIn(zone, oldest); addr == o.log.ReplicaIn(zone, max(oldest, newest)) {
+		return addr
 	}
 	return ""
 }
 
 func listExcerpts(o *owner, ctx context.Context, req *fsop.FreshRequest) (*excerptsReply, error) {
-	recipe, err := freshRecipe(ctx, o, req, chunk.Size)
+	recipe, err := freshRecipe(ctx, o, req, chunk.Size, req.FromPacks)
 	if err != nil {
 		return nil, err
 	}
@@ -48,19 +53,23 @@ func listExcerpts(o *owner, ctx context.Context, req *fsop.FreshRequest) (*excer
 	}
 	reply := &excerptsReply{Excerpts: make([]excerpt, len(recipe.Spans))}
 	for i, span := range recipe.Spans {
-		segment, err := o.log.SegmentOf(span.Record)
-		if err != nil {
+		e := excerpt{Record: span.Record, From: span.SourceOffset, To: span.Offset - req.Offset, Length: span.Length}
+		if p, packed := recipe.Packed(span.Record); span.Lost {
+			return nil, errLostSpan(recipe.Name)
+		} else if packed {
+			e.Name, e.Location = p.Name, p.Location
+		} else if e.Segment, err = o.log.SegmentOf(span.Record); err != nil {
 			return nil, err
 		}
-		reply.Excerpts[i] = excerpt{Segment: segment, Record: span.Record, From: span.SourceOffset, To: span.Offset - req.Offset, Length: span.Length}
+		reply.Excerpts[i] = e
 	}
 	return reply, nil
 }
 
-// readNear answers from this node's volume alone, and tries once. After any failure the reader goes back to the owner.
+// readNear answers without any other node's bytes, and tries once. After any failure the reader goes back to the owner.
 func (h *Host) readNear(ctx context.Context, from creds.Identity, req *fsop.FreshRequest, _ []byte) (*fsop.FreshReply, [][]byte, error) {
-	if from.Role != creds.Node && req.Length > fsop.MaxIO {
-		return nil, nil, wire.Errorf(wire.Invalid, "a read of %d bytes is over the limit of %d", req.Length, fsop.MaxIO)
+	if from.Role != creds.Node && (req.Length > fsop.MaxIO || req.FromPacks) {
+		return nil, nil, wire.Errorf(wire.Invalid, "only a node may ask a replica for over %d bytes, or for any from packs", fsop.MaxIO)
 	}
 	shard := req.Name.Ino.Shard()
 	listed, _, err := excerptsMethod.Call(ctx, h.Peers, h.Router.Addr(shard), req)
@@ -73,7 +82,7 @@ func (h *Host) readNear(ctx context.Context, from creds.Identity, req *fsop.Fres
 	clear(data)
 	for i, e := range listed.Excerpts {
 		if i == 0 || e.Record != listed.Excerpts[i-1].Record {
-			if payload, err = h.Journal.OwnPayload(config.SegmentID{Shard: shard, Epoch: e.Segment}, e.Record); err != nil {
+			if payload, err = e.source(ctx, h, shard); err != nil {
 				return nil, nil, wire.Errorf(wire.Busy, "this replica cannot give %v: %v", req.Name, err)
 			}
 		}
@@ -84,4 +93,12 @@ func (h *Host) readNear(ctx context.Context, from creds.Identity, req *fsop.Fres
 	}
 	reply.Sum = chunk.Sum(data)
 	return reply, [][]byte{data}, nil
+}
+
+func (e *excerpt) source(ctx context.Context, h *Host, shard ident.Shard) ([]byte, error) {
+	if e.Segment != 0 {
+		return h.Journal.OwnPayload(config.SegmentID{Shard: shard, Epoch: e.Segment}, e.Record)
+	}
+	whole, err := h.Tier.ReadChunkUnhurried(ctx, e.Name, e.Location)
+	return whole.Data, err
 }

@@ -148,7 +148,7 @@ func (o fetcher) gather(ctx context.Context, recipe *namespace.Recipe, from, to 
 // fetchSpans passes each span to use with its source, several at a time.
 func (o fetcher) fetchSpans(ctx context.Context, recipe *namespace.Recipe, fetched sources, use func(namespace.Span, []byte)) error {
 	if slices.ContainsFunc(recipe.Spans, func(span namespace.Span) bool { return span.Lost }) {
-		return wire.Errorf(wire.Corrupt, "part of %v is lost: every journal's copy of it was damaged", recipe.Name)
+		return errLostSpan(recipe.Name)
 	}
 	fill := func(spans []namespace.Span, source []byte, found bool) (err error) {
 		if !found {
@@ -222,6 +222,10 @@ func missing(err error, source missingSource) error {
 		return missingError{err, source}
 	}
 	return err
+}
+
+func errLostSpan(of chunk.Name) error {
+	return wire.Errorf(wire.Corrupt, "part of %v is lost: every journal's copy of it was damaged", of)
 }
 
 func errShortSource(of chunk.Name) error {
