@@ -21,11 +21,11 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Reads
 
-- By default, render night does 0.94 of 0.3.0's tasks for each CPU-second. Its profile is flat. Backing files add 80 µs to an open.
+- By default, render night does no more tasks for each CPU-second than 0.3.0. Over half of a mount's time goes on [sleeping and waking](mount-requests.md#a-second-try). Try adding a worker only when the last one is about to wait. Backing files add 80 µs to an open.
 - The look at `/proc` is 15% of an ordinary tile. It could go if the version's next MiB were pinned for the reader.
-- With republishing, 70 to 79% of the bytes read crossed a zone. Each zone fetches an unflushed chunk whole from its owner, even for one tile. New frames cross two times in three. Reading from the zone's own journal replica would cure both.
-- A fresh frame sometimes waits 200 ms. Chunks that are flushed in the middle of a write become layers, which are never put into the caches.
-- A tile from a node's disk takes three reads, and would take one if the places and sums of large chunks were in memory.
+- A filling journal flushes chunks that are still being written. Such a chunk is stored twice, and crosses a zone whole for a reader who waits. Below `HighPressure` a flush could leave out the last second.
+- A read that a program waits for shares its connection with read-ahead, and so may wait for a quarter of a second or more.
+- A clean stop saves no list of hot chunks.
 - At a first touch, each small file still takes a message. Immutable metadata needs no lease, but takes one.
 - Immutable frames from the bucket have not been timed, and they read ahead only after 6 MiB.
 
@@ -39,5 +39,3 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Small faults that testers found
 
-- `shoal immutable` follows a symbolic link, but prints the link's name. `O_TMPFILE` succeeds in an immutable folder.
-- The share of reads that cross a zone counts the owners' own fills, so `status` can show over 100%.

@@ -53,3 +53,28 @@ Render night ran as `shoal bench render-night --seed 1 --peak 0 --warm-up 8s --d
 **An ordinary night is no faster than in 0.3.0.** It is mostly failed look-ups and opens, and a lone look-up gained nothing. Backing files add 80 µs to an open: a mount without them took 194 µs, and made 55,000 a second.
 An ordinary tile is 1.9 times the floor, where the aim was 1.25. With 64 threads, 78% of the mount's time for it is in four system calls: the reply 51%, the look 15%, the request 9% and the poll of the mounts 3%.
 An immutable night still opens 200 mutable assets in each task, and the nodes take a third of its processor time.
+
+## A second try
+
+A task with 200 modules and 200 layers sends about 4,000 look-ups, 850 reads, and five requests for each of its 410 opens. Two of the five are the backing file's.
+On the 32 cores, **56% of the mounts' time was the kernel putting workers to sleep, waking callers, and spinning on locks.** The collector took 0.1% and allocation 1.6%, so its settings cannot help.
+
+The first two trials were switched on and off every 370 ms within one night, which cancels the machine's noise.
+
+| a mount's µs for a request | 4 cores | 32 cores |
+| --- | --- | --- |
+| five idle workers | 25.7 | 58.8 |
+| two, and more only after none was left waiting (kept) | 24.2 | 57.7 |
+| five, and a timer slack of 2 ms for Go's monitor thread | 22.5 | 55.6 |
+| both | 22.5 | 54.6 |
+
+The slack was not kept. The threads that the monitor starts inherit it, so their short sleeps would grow too, and only the order of threads tells which one the monitor is.
+
+A profile-guided build did 0.865 tasks per processor-second, where an ordinary one did 0.80 and 0.84 while being profiled, and 0.3.0 did 0.86. That is within the noise, and it slows every build, so it was not kept either.
+An immutable night did 1.30. A further ordinary run did 0.72 while the host was short of processors. Small replies now go in one piece, and a look-up allocates less, which was not timed apart.
+
+A lone tile took 36 µs in the guided build and 47 in the starved run, against the floor's 22 and 0.3.0's 64. On four cores it took 1.4 times the floor.
+
+A first `import numpy` took as long as in 0.3.0 on four busy cores, and 0.68 of that if immutable. It still waits for 125 look-ups, 80 reads, 41 fills and 150 new backing files, for 52, 44, 49 and 27 ms.
+One message for many small files would save none of those waits, since the files that are fetched ahead already come side by side. Fetching at a folder's first miss would save about 6% (reasoned),
+but a scene that opens one file in each of many folders would then fetch thirty times as much. Neither was built.

@@ -36,3 +36,9 @@ The first two frames take 0.6 s or more, since a sequence is known only from its
 because a jump left the room to frames that were never read. With 1 s none of 105 had.
 
 The run of 96 frames first showed no gain at all. The simulator's test gave the client a name, and a mount kept names only for folders.
+
+## Frames that have just been flushed
+A flush in the middle of a write can leave a layer, which was not put into the caches, so its frame waited for the bucket. Layers are now put there once they are committed.
+
+Six such frames of 30 MB played at 23 to 29 a second in four runs on four cores, with full caches, and no chunk came from the bucket. On a virtual machine of 32 cores they played at 19 and 22, and at 20 and 21 in 0.3.0.
+The aim was always 24. The mount's time goes on decrypting, clearing and copying the bytes.

@@ -20,6 +20,16 @@ Three nodes and 64 threads of Go clients shared four cores, and read 1 GiB at ra
 The target was 40 µs. Of the second row's 16 µs over a read from memory, the three `pread` calls take about 7, and the turn on another goroutine most of the rest.
 `RWF_NOWAIT` would save that turn, but only for pages that the kernel has, and few are at real sizes. It was not built.
 
+Two changes followed, and ran once each against the code before them. A node keeps the place and the checksums of each large chunk in memory, so a tile takes one `pread`. A tile that is in memory
+is answered on the connection's own goroutine.
+
+| a node's µs for a tile | from disk, 64 threads | from disk, one thread | from memory, 64 threads | from memory, one thread |
+| --- | --- | --- | --- | --- |
+| before | 43 | 119 | 27 | 48 |
+| after | 43, and 39 in a second run | 95, and 77 | 24 | 34 |
+
+The guess of 7 µs was too high: most of it was the copy of the bytes, which stays. The gain should show on a real disk, which now makes a third of the reads (reasoned).
+
 Render night's textures alone ran once each way on six nodes and twelve Go clients, on four cores, with 960 MiB of textures and no republishing. With a tenth of that in memory,
 a task's 1,000 tiles took 1.29 times as long as from memory at the mean, and 1.58 at the median. The target was 1.5.
 

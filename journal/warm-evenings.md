@@ -24,4 +24,8 @@ first tile then waits for the bucket or crosses a zone.
 
 Sixty real nodes on four cores read tiles of 512 MiB, shrank to six, and grew again with empty disks, once. Each of the 54 loaded its part within 1 s of having read the lists. In the first 5 s of
 reading, which began 3 s after the growth, the slowest tile took 31 ms, so none waited for the bucket, and 2.1% of the bytes crossed a zone.
-How near the window comes to a real link's rate has not been measured.
+
+Three nodes grew by nine with empty disks, on limited links, and each of those loaded about 190 MB with no reads under way. That took 1.2 to 1.35 times what a link of 20 MB/s allows,
+and 1.2 to 1.4 times at 60 MB/s. The three had saved no lists, since they had run for under ten minutes, so the hit rate was not compared.
+
+On separate machines, the morning's loading competed with the work that the day nodes had just taken over. It now shares the pace of the leavers' pushes.

@@ -48,8 +48,11 @@ At first a new frame was read from its owner, and each zone fetched an unflushed
 | The owner gives the reader a list of records, which the reader takes to its zone's replica. | A project's credential could then name any record. The list would need a signature. |
 | The owner names the replica, and the replica asks the owner for the list (kept). | It costs one more round trip for a file, and none for a read below 64 KiB, which the owner answers. Clients and cache nodes share one way. |
 
-Render night ran on six nodes and four mounts, all on four cores, with 24 textures of 8 MiB, one republished each second, and frames of 1 to 2.5 MB. In its steady 16 s,
-294 of 304 MB crossed before the change, and 5.3 of 288 MB after it. The rest is a chunk's first tile in each zone, and the ends of frames.
+Render night ran on six nodes and four mounts, all on four cores, with 24 textures of 8 MiB, one republished each second, and frames of 1 to 2.5 MB. In a steady 40 s,
+91% of the bytes crossed before the change, and 3.0, 4.3 and 2.9% in three runs after it. Most of the rest is a chunk's first tiles in each zone.
+
+With journals of 512 MiB in place of 2 GiB, 3.0, 9.5 and 11% crossed. A filling journal flushes a texture while it is being written, and its chunk then has both a base and later changes.
+A replica now puts such a chunk together too, with its base from the bucket, but only if no reader waits. That serves warming, copies and clones. It did not help in those runs, where readers waited.
 
 A test then showed a wrong guess. Once one zone had cached an unflushed chunk, the others' long reads were referred there, and crossed after all.
 A node now asks the owner before it refers a long read. A tile is still referred, since that is sooner than a whole chunk.
@@ -58,4 +61,5 @@ A node now asks the owner before it refers a long read. A tile is still referred
 
 ## Still open
 A flush leaves its chunks in the owner's zone, so a frame that is first read just afterwards crosses two times in three. The bucket would be cheaper, but takes 50 to 200 ms.
-A chunk that has both a base and later changes, or that is a clone's, is still put together by its owner, and crosses whole.
+A chunk that has both a base and later changes, or that is a clone's, is put together by its owner for a reader who waits, and crosses whole.
+A default night on 32 cores has 1 GiB of textures and 512 MiB of cache in a zone, and about a quarter of its bytes crossed.
