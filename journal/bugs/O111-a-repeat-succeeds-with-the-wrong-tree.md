@@ -5,9 +5,11 @@
 | How it showed | Fix | Test, seen to fail without the fix |
 | --- | --- | --- |
 | A file got new bytes under its old size and time, and also a new mode or owner. Only the attributes were copied. That moved the copy's change time, so no later repeat noticed. | The bytes are compared whenever the original's change time is the later. So a `chmod -R` now costs one reading of both sides. | `transfer.TestANewModeDoesNotHideNewBytes` |
+| Of two files with the same size and time, one became a hard link to the other. Both names got the wrong one's bytes, since another share had just moved its change time. | The bytes are compared before names are joined. | `transfer.TestNamesThatAreJoinedGetTheRightOneOfTwoSimilarFiles` |
 | `--delete` emptied the copy from a blank volume, since that had `lost+found` or an excluded `.snapshot`. | Those names do not count. | `transfer.TestASourceWithNothingToCopyDeletesNothing` |
 | With `--delete`, a list whose paths started at the wrong folder copied nothing, without a word. | The summary counts the paths that neither tree has. They are no failure, since a repeat finds the same of all that it has deleted. | `transfer.TestListedPathsThatNeitherTreeHasAreCounted` |
 | A share failed, and asked for the `--delete` that it had, where a hard link replaced a folder of another share. | The search for other names forbids deletion only if a listing has failed. | `transfer.TestAHardLinkReplacesAFolderOfAnotherShare` |
 | An import to `/mnt/shoal/reef` made `/mnt/shoal/mnt/shoal/reef`. | A path through a mount is refused, with the right spelling. | None. It was tried on a local cluster. |
 
 **What remains.** Moving a folder changes no time of the files in it. So if it takes the place of another whose files have the same names, sizes and times, only `--verify` finds the difference.
+The same goes for new bytes under an old size and time, if something has since moved the copy's change time.

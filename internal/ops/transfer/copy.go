@@ -77,7 +77,7 @@ func (e *entry) seemsCopied() bool {
 // doubts reports whether the bytes of a file that seems copied must be compared. They must if the original has changed since its
 // copy last did: whatever else shows, a program may also have written it and put its time back.
 func (j *Job) doubts(e *entry) bool {
-	return e.from.hasBytes() && (j.Verify || e.from.Ctime > e.old.Ctime)
+	return e.from.hasBytes() && (j.Verify || e.rivalled || e.from.Ctime > e.old.Ctime)
 }
 
 func (n *node) hasBytes() bool { return n.Type() == syscall.S_IFREG && n.Size > 0 }

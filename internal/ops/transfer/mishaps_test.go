@@ -126,3 +126,13 @@ func TestAHardLinkReplacesAFolderOfAnotherShare(t *testing.T) {
 		s.wantSame()
 	})
 }
+
+func TestNamesThatAreJoinedGetTheRightOneOfTwoSimilarFiles(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("echo one > current; echo two > v2; touch -d @1000 current v2")
+		s.in(plain)
+		s.sh("ln -f v2 current")
+		s.in(plain)
+		s.wantSame()
+	})
+}
