@@ -18,13 +18,22 @@ func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop
 	if err != nil || result.Attr.Nlink > 0 {
 		return result.Attr, err
 	}
+	made, err := c.finishClone(ctx, user, op, result)
+	if err != nil && result.Attr.Project != 0 {
+		c.refund(result.Attr.Ino)
+	}
+	if errors.Is(err, syscall.EBUSY) { // The source's version is gone.
+		return c.Clone(ctx, user, op)
+	}
+	return made, err
+}
+
+// finishClone fills and names a clone that was begun without a name.
+func (c *Client) finishClone(ctx context.Context, user fsop.User, op fsop.Clone, result fsop.Result) (_ fsop.Attr, err error) {
 	defer c.Open(result.Attr.Ino).Close() // That keeps it from being purged.
 	began := result.Attr.Version
 	for op.Into, op.Version = result.Attr.Ino, result.Token; result.Attr.Size < result.Offset; {
-		if result, err = c.change(ctx, &fsop.Change{User: user, Clone: &op, Began: began}, nil); errors.Is(err, syscall.EBUSY) {
-			op.Into, op.Version = 0, 0
-			return c.Clone(ctx, user, op)
-		} else if err != nil {
+		if result, err = c.change(ctx, &fsop.Change{User: user, Clone: &op, Began: began}, nil); err != nil {
 			return fsop.Attr{}, err
 		}
 	}

@@ -26,7 +26,7 @@ func (j *Job) Clone(ctx context.Context, from, to string) error {
 	}
 	c := &cloning{Job: j, source: j.live}
 	source, err := c.findSource(ctx, from)
-	if err != nil {
+	if err = cmp.Or(err, source.checkSpelling(from)); err != nil {
 		return err
 	}
 	target, err := j.findTarget(ctx, to)
@@ -44,12 +44,14 @@ func (j *Job) Remove(ctx context.Context, path string) error {
 		return err
 	} else if len(names) == 0 {
 		return errors.New("the root cannot be removed: name a file or a folder in it")
+	} else if strings.HasSuffix(strings.TrimRight(path, "/"), "/.") {
+		return fmt.Errorf("%q ends in a dot: leave that out if you mean to remove the folder itself", path)
 	}
 	if past, err := j.namesSnapshots(ctx, names); past || err != nil {
 		return cmp.Or(err, errors.New("a snapshot cannot be changed: `shoal snapshot delete` deletes a whole one"))
 	}
 	target, err := j.find(ctx, j.live, "", names)
-	if err != nil {
+	if err = cmp.Or(err, target.checkSpelling(path)); err != nil {
 		return err
 	}
 	if err = (order{Job: j, target: target}).follow(ctx, 0); errors.Is(err, syscall.ENOENT) {

@@ -65,6 +65,26 @@ func (p place) fail(op string, err error) error {
 	return err
 }
 
+func (p place) checkFolder() error {
+	switch {
+	case p.Ino == 0:
+		return p.fail("find", syscall.ENOENT)
+	case p.Type == syscall.S_IFLNK:
+		return fmt.Errorf("%q is a symbolic link: give the path that it leads to", p.path)
+	case p.Type != syscall.S_IFDIR:
+		return p.fail("find", syscall.ENOTDIR)
+	}
+	return nil
+}
+
+// checkSpelling fails if the path that was given for a place asks for a folder, and something else is there.
+func (p place) checkSpelling(given string) error {
+	if p.Ino == 0 || !strings.HasSuffix(strings.TrimSuffix(given, "."), "/") {
+		return nil
+	}
+	return p.checkFolder()
+}
+
 func splitPath(path string) ([]string, error) {
 	names := slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
 	if path == "" || slices.Contains(names, "..") {
@@ -77,13 +97,8 @@ func splitPath(path string) ([]string, error) {
 func (j *Job) find(ctx context.Context, tree fsclient.Bulk, root string, names []string) (place, error) {
 	at := place{path: root, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: j.client.Facts().Root, Type: syscall.S_IFDIR}}}
 	for _, name := range names {
-		switch {
-		case at.Ino == 0:
-			return at, at.fail("find", syscall.ENOENT)
-		case at.Type == syscall.S_IFLNK:
-			return at, fmt.Errorf("%q is a symbolic link: give the path that it leads to", at.path)
-		case at.Type != syscall.S_IFDIR:
-			return at, at.fail("find", syscall.ENOTDIR)
+		if err := at.checkFolder(); err != nil {
+			return at, err
 		}
 		dir, err := j.open(ctx, tree, at, unix.X_OK)
 		if err != nil {
