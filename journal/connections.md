@@ -12,6 +12,13 @@ We guessed that handoffs and probes left connections behind. Counting the first 
 
 The simulator has no limit on processors, and balanced 300 nodes in under 20 s, of which 15 were a wait for greetings. So the planner was not the limit.
 
+On a quiet EPYC of 32 cores, in one run with no clients, no node was down or on probation. Usage was measured 6 s after the growth.
+
+| | balanced after | connections | MB/s | cores |
+| --- | --- | --- | --- | --- |
+| 12 -> 120 | 5 s | 8,100 | 6.6 | 2.03 |
+| 120 -> 300 | 5 s | 23,500 | 16 | 5.3 |
+
 ## Clients
 - **Connecting only for calls** was not built. At 60 nodes a greeting keeps handshakes out of the calls, and it is how a joiner proves that workers can reach it.
 - **A sample with a fixed number of pairs** was built first (f45f2338). On separate machines each client still greeted 66 joiners, which filled its machine for 20 s, and spared its calls only a fifth of their handshakes.

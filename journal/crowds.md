@@ -45,7 +45,9 @@ The longest waits are in seconds, on a busy Xeon. The changes were measured toge
 | after, three runs | 8, 13, 17 | 3, 10, 6 | 3, 6, 4 | all in service |
 | 4,000 clients | 31 | 22 | 30 | none down, and one on probation for stalling |
 
-With 4,000, reassurances at first took a fifth of the core and fell due together, and a node was declared down in one run of two. They now come at random times, up to 4 s apart.
+On the quiet EPYC, 5,000 clients on four nodes of half a core each took 14, 6 and 12 s, and all nodes stayed in service.
+
+With 4,000 on the Xeon, reassurances at first took a fifth of the core and fell due together, and a node was declared down in one run of two. They now come at random times, up to 4 s apart.
 
 ## Open
 A full handshake cost a node about 0.75 ms, and 60% of its time in the crowd. One connection for each client and node would save most of the second handshake, and half the descriptors.

@@ -42,6 +42,18 @@ Nodes and clients shared five busy cores here. Each pair ran in turn, twice, and
 
 With no early answers at all, both gained about 20%. Their three messages save half a round trip, which is at most a tenth of a commit when they are left out.
 
+These are operations a second on the quiet EPYC, in three alternating runs. They include other work on the path of a call.
+
+| | d660234 | now |
+| --- | --- | --- |
+| `bench metadata`, three nodes of 8 cores | 285,000 to 316,000 | 255,000 to 270,000 |
+| the same, with everything on 6 cores | 135,000 to 151,000 | 112,000 to 131,000 |
+| the same on one shard, and its p99 | 52,000 to 65,000; 16 to 20 ms | 70,000 to 77,000; 10 to 13 ms |
+| creates on one shard, and their p99 | | 15,900 to 16,500; 74 to 105 ms |
+
+So two goals are still missed. Metadata has 0.84 of its old speed, and a flat profile. A create takes 60 µs of its shard's time, of which a profile showed about 40 under the lock before these changes.
+30,000 a second would need several creates in one record, which would then write the folder's row once. 4,000 clients listed 4,000 names in 1.46 s, in one run.
+
 ## The pause
 Holder sets are copied while the old owner serves, 1,024 keys under each hold of the lock, and the pause carries those that have changed. `BenchmarkPause` times export and import of a full table with 1,000 changed keys, without a network.
 
