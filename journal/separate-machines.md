@@ -9,6 +9,7 @@ and its limited links are a model of ours. On it, shrinking gave 1.35, 1.44 and 
 2. At 80% of that peak, what do growing to 60 nodes and shrinking cost, and what is a shrink's bottleneck?
 3. What breaks in 12 -> 300 -> 12 under thousands of clients?
 4. What share of bare TCP do 60 nodes give to reads, with look-ups and frames beside them, and through a drain?
+5. Do the changes that run 2 led to hold through five resizes, and at 300 nodes with a zone lost? That needs twice the machines for Go clients.
 
 ## The machines
 
