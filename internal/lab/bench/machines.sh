@@ -87,7 +87,7 @@ run)
 	if among "$WORKERS"; then
 		share "$bench" "$tree" --mount "$mounts" --addr "$addr" "${watch[@]}"
 	elif among "$CLIENTS"; then
-		share "$shoal" "$tree-light" --clients "$clients_each" --zone "$zone" --addr "$addr" --credential "$programs/creds/client.pem" "${watch[@]}"
+		share "$shoal" "$tree-light" --clients "$clients_each" --processes "${PROCESSES:-1}" --client-cache 16MiB --zone "$zone" --addr "$addr" --credential "$programs/creds/client.pem" "${watch[@]}"
 	elif among "$NIGHTS"; then
 		for resize; do
 			sleep_until $((start + ${resize%:*}))
