@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
@@ -69,5 +70,27 @@ func TestShardsMoveOnceThoughJoinersAreReadyAtDifferentTimes(t *testing.T) {
 	}
 	if want := shards * (nodes - 3) / nodes; moves != want {
 		t.Errorf("%d shards have moved, where %d had to", moves, want)
+	}
+}
+
+func TestEachOfHundredsThatLeaveAtOnceLearnsOfIt(t *testing.T) {
+	const night = 260
+	m := newModel(t, 3)
+	m.grow(0, 3)
+	m.settle(10 * time.Second)
+	for first := 3; first < 2*night; first += night {
+		m.grow(first, first+night)
+		var leavers []ident.NodeName
+		for i := range night {
+			leavers = append(leavers, nodeName(first+i))
+		}
+		if err := m.request(planner.Request{Drain: leavers}); err != nil {
+			t.Fatal(err)
+		}
+		m.run(5 * time.Second)
+		untold := slices.DeleteFunc(leavers, func(name ident.NodeName) bool { return slices.Contains(m.c.Left, name) })
+		if len(untold) > 0 || len(m.c.Left) >= 2*night {
+			t.Fatalf("the configuration names %d nodes that have left, but not %v", len(m.c.Left), untold)
+		}
 	}
 }

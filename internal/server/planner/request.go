@@ -285,7 +285,7 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	}
 	delist(&draft.Booting, j.Name)
 	own := func(name ident.NodeName) bool { return name == j.Name }
-	draft.Left, draft.Bereft = slices.DeleteFunc(draft.Left, own), slices.DeleteFunc(draft.Bereft, own)
+	draft.Left, draft.Bereft = makeRoom(slices.DeleteFunc(draft.Left, own)), slices.DeleteFunc(draft.Bereft, own)
 	return true, nil
 }
 
@@ -391,13 +391,21 @@ func Meant(c *config.Config, name ident.NodeName) []config.Node {
 }
 
 func remember(names []ident.NodeName, name ident.NodeName) []ident.NodeName {
-	return append(names[max(0, len(names)-namesKept+1):], name)
+	return append(makeRoom(names), name)
+}
+
+// makeRoom forgets the oldest of too many names.
+func makeRoom(names []ident.NodeName) []ident.NodeName {
+	if len(names) >= namesKept {
+		return names[1:]
+	}
+	return names
 }
 
 // remove takes a node out of the draft, and records that it is not expected back.
 func remove(draft *config.Config, volume ident.Volume) {
 	name := draft.NodeByVolume(volume).Name
-	draft.Left = remember(draft.Left, name)
+	draft.Left = append(draft.Left, name) // Its joining has made room, so that however many leave at once, each finds its name.
 	delist(&draft.Booting, name)
 	drop(draft, volume)
 }
