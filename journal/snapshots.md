@@ -96,6 +96,8 @@ Two tries with whole frames on 32 cores gave no comparison. In the first, our sc
 
 A trial build timed each shard from its pause until it went on. 4,000 Go clients, and 3 to 6 nodes with 1,024 shards, shared four cores of a machine whose load average was about 120.
 Over 101 attempts, an attempt's longest pause had a median of 28 ms. Five first attempts took over 100 ms, and the longest 149 ms. A pause ends by a timer at 50 ms, so we take those for waits for a processor.
+Two more runs had 4 of 83 and 3 of 64 over 100 ms, and the longest took 264 ms. In all three, tasks stalled and failed once the cluster began to grow. They also did in a run without snapshots.
+The cores were nearly full, and no node was declared down. We did not find the cause, so the pause during a resize still needs a larger machine.
 
 ### Space after deletion
 
