@@ -21,7 +21,7 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Reads
 
-- By default, render night does no more tasks for each CPU-second than 0.3.0. Over half of a mount's time goes on [sleeping and waking](mount-requests.md#a-second-try). Try adding a worker only when the last one is about to wait. Backing files add 80 µs to an open.
+- On 32 cores, a default render night does no more tasks for each CPU-second than 0.3.0. Over half of a mount's time goes on [sleeping and waking](mount-requests.md#a-second-try). Try adding a worker only when the last one is about to wait. Backing files add 80 µs to an open.
 - The look at `/proc` is 15% of an ordinary tile. It could go if the version's next MiB were pinned for the reader.
 - A filling journal flushes chunks that are still being written. Such a chunk is stored twice, and crosses a zone whole for a reader who waits. Below `HighPressure` a flush could leave out the last second.
 - A read that a program waits for shares its connection with read-ahead, and so may wait for a quarter of a second or more.

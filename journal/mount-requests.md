@@ -73,6 +73,8 @@ The slack was not kept. The threads that the monitor starts inherit it, so their
 A profile-guided build did 0.865 tasks per processor-second, where an ordinary one did 0.80 and 0.84 while being profiled, and 0.3.0 did 0.86. That is within the noise, and it slows every build, so it was not kept either.
 An immutable night did 1.30. A further ordinary run did 0.72 while the host was short of processors. Small replies now go in one piece, and a look-up allocates less, which was not timed apart.
 
+On four busy cores, with the release's other changes, three nights in turn with 0.3.0 did 1.10, 1.03 and 1.26 times its tasks per processor-second.
+
 A lone tile took 36 µs in the guided build and 47 in the starved run, against the floor's 22 and 0.3.0's 64. On four cores it took 1.4 times the floor.
 
 A first `import numpy` took as long as in 0.3.0 on four busy cores, and 0.68 of that if immutable. It still waits for 125 look-ups, 80 reads, 41 fills and 150 new backing files, for 52, 44, 49 and 27 ms.
