@@ -16,3 +16,5 @@ The second gave them up after any takeover that had lost two replicas. Seed 9,00
 **Cost.** In that case a salvage may give up the last few seconds of acknowledged changes, for which it never vouched.
 
 **Still open.** In the case of [J25](J25-a-salvages-time-is-far-too-early.md) the uncertain records reach back to the last checkpoint, so they are kept, and only their positions are noted as lost. So they are if a replica of the takeover is left, and never heard of its start.
+A tester, a model, staged both, and in each a lost file's number stood for another file. `fsck.TestNoNumberIsReusedThoughATakeoverHadJustBegunToServe` and `TestNoNumberIsReusedThoughAReplicaMissedTheTakeover` are expected to fail.
+The first needs J25's fix. In the second the disks that are left look just as if the takeover had never started, so giving the records up is the try that cost an acknowledged write. Giving the uncertain files new numbers might mend both, and was not built.
