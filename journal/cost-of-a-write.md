@@ -44,7 +44,7 @@ Commit 19efdc4e has each behind a letter, and a4006896 removed them. Fifteen clu
 | Bypassing sockets, and syncs that are declared as blocking | 1.02 | 0.96 | 1.02 | No gain over the sockets alone |
 | `O_DIRECT` with `O_DSYNC` | 0.99 | 0.99 | 1.01 | No gain |
 | No proof file | 1.03 | 0.95 | 0.98 | The proof is not what makes a write slow |
-| No reports from the replicas | 1.05 | 0.96 | 0.72 | They save a quarter of the time between zones |
+| No reports from the replicas | 1.05 | 0.96 | 0.72 | They stay, since they save half a round trip between zones |
 | The first seven together | 0.79 | 0.66 | 0.88 | |
 
 A profile-guided build gained nothing, in 48 turns. Neither did pinning each process to a core.
@@ -56,9 +56,35 @@ The check was costly in a way that no profile showed. From Linux 6.13 on, a file
 - **Short trials flatter huge pages.** Their first 5,000 writes touch a new heap. Over 17,000 writes the gain was 3%.
 - **The gains do not add up as the trials do.** What was kept took a write from 1.04 of 0.3.0's time to 0.90, and the nodes' CPU from 1.07 to 0.88. The mount still takes 1.15 times 0.3.0's CPU on four cores.
 
+## On a quiet machine
+Release 0.3.0 and 6e01346b, which has other changes too, took turns on 32 AMD EPYC cores with six nodes. Each cell has three runs. The host took much time from the first. The tree is Go's `encoding`.
+
+| | 0.3.0 | 6e01346b |
+| --- | --- | --- |
+| A lone write, µs, where the floor was 479, 399 and 447 | 1,418, 1,001, 1,142 | 1,533, 911, 1,043 |
+| The nodes' CPU for it, µs | 2,750, 1,793, 2,101 | 3,013, 1,553, 1,835 |
+| 16 writers of 8 KB, MiB/s | 22, 56, 54 | 23, 60, 58 |
+| The nodes' CPU for each of those writes, µs | 1,553, 840, 882 | 1,634, 833, 888 |
+| 16 writers of 64 KiB, MiB/s | 96, 237, 228 | 93, 224, 226 |
+| A lone write, zoned, µs | 2,623, 2,408, 2,445 | 2,737, 2,344, 2,451 |
+| untar, zoned, ms | 4,487, 3,645, 3,692 | 4,266, 3,103, 3,171 |
+| `chmod -R` twice, zoned, ms | 1,402, 1,165, 1,193 | 1,444, 1,156, 1,186 |
+| `rm -rf`, zoned, ms | 834, 668, 671 | 818, 643, 655 |
+
+[An earlier run](cheaper-changes.md#all-together) had the last two 14% and 9% slower than in 0.3.0. That did not show here, nor on four cores with the code from before these changes. Its cause is not known.
+
+These are the rates of `shoal bench loads --duration 2s --sync` over MooseFS's, flat, in one run of each shape:
+
+| Shape | 1 | 2 | 3 | 4 | 5 | geometric mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| `job-starts` | 1.66 | 1.71 | 2.26 | 1.79 | 2.32 | 1.93 |
+| `republished-tiles` | 1.71 | 1.06 | 1.61 | 1.48 | 1.09 | 1.36 |
+| `fresh-frames` | 1.10 | 1.23 | 1.28 | 1.71 | 1.28 | 1.30 |
+| `crowded-folder` | 0.49 | 0.48 | 0.50 | 0.40 | 0.44 | 0.46 |
+
 ## The limit
 The bare program itself takes 1.5 times its floor once it uses Go's poller and a goroutine for the disk, as a node must. A request through FUSE adds about a quarter of the floor. So 1.75 leaves nothing for the file system's own work.
-That work runs on cold caches, and its profile is flat. Spinning would keep them warm, at several times the CPU.
+That work runs on cold caches, and its profile is flat. Spinning might keep them warm, at several times the CPU, and we did not build it.
 
 ## A crowded folder
 A trace of `crowded-folder` had a create in progress for 84% of each mount's time. Its commit took 1,300 µs there, since all five commits of each task queue for the same three volumes. Look-ups and listings took 5% and 4%.

@@ -10,7 +10,6 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Writes
 
-- With zones apart, `chmod -R` is 14% slower than in 0.3.0, `rm -rf` 9% and small writes 3 to 6%. Nobody has bisected that. Suspects are the proof's sync and the rows of usage.
 - With journals that fill, sixteen writers lost 4 to 19%. A drain under saturation has not been timed.
 - J17's slowest writes are those of a mount with many jobs at one owner. Admitting the oldest at every other turn might close it. A write that waits for admission is sent again whole after a handoff. Small packs, checkpoints and compactions take no flush slot.
 - One shard's records take one connection at a time. A replica could put batches from several in order.
