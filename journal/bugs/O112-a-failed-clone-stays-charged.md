@@ -11,5 +11,7 @@
 **What remains.** If the job's node dies, the files that were under way stay charged until they are purged.
 
 **Found with it.** `shoal clone latest/ new` cloned the symbolic link, so that edits in `new` changed the original. `shoal rm show/.` removed the folder itself. Both are now refused.
+By the code, a file that was replaced and purged between its listing and its turn was left out of the clone. Its successor is now cloned. No real cluster was brought to show that.
 
-**Tests.** `trees.TestACloneThatMeetsAQuotaLeavesNoCharge` and `trees.TestAPathThatEndsInASlashOrADotIsNotMistaken`, both seen to fail without the fix.
+**Tests.** `trees.TestACloneThatMeetsAQuotaLeavesNoCharge`, `trees.TestAPathThatEndsInASlashOrADotIsNotMistaken` and `trees.TestASlowCloneKeepsAFileThatIsRepublishedMeanwhile`.
+Each was seen to fail without its fix, the first in 7 runs of 10.

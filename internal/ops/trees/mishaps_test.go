@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
@@ -50,5 +51,17 @@ func TestAPathThatEndsInASlashOrADotIsNotMistaken(t *testing.T) {
 		}
 		s.wantTree("shot", shot)
 		s.wantRoot("[d shot/]")
+	})
+}
+
+func TestASlowCloneKeepsAFileThatIsRepublishedMeanwhile(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.WriteFile("texture", []byte("old"), 0o644), s.job(root).CloneLate(s.ctx, "/texture", "copy", func() {
+			s.must(s.tree.WriteFile("next", []byte("new"), 0o644), s.tree.Rename("next", "texture"))
+			time.Sleep(fsop.KeepOpenFor + time.Minute)
+		}))
+		if data, err := s.tree.ReadFile("copy"); string(data) != "new" {
+			s.Errorf("the clone has %q: %v", data, err)
+		}
 	})
 }

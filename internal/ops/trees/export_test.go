@@ -1,0 +1,14 @@
+package trees
+
+import "context"
+
+// CloneLate clones to a name in the root, as if the source had long waited for its turn after it was listed.
+func (j *Job) CloneLate(ctx context.Context, from, name string, meanwhile func()) error {
+	c := &cloning{Job: j, source: j.live}
+	listed, err := c.findSource(ctx, from)
+	if err != nil {
+		return err
+	}
+	meanwhile()
+	return c.copy(ctx, listed, j.client.Facts().Root, name)
+}
