@@ -150,6 +150,11 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 	}
 	began, counts := time.Now(), &c.job.Counts
 	err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
+		if ends := credential.Identity().Expires; ends != 0 { // From then on each file would fail with a bare EACCES.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(ends, 0), errors.New("the credential has expired, so ask for a new one"))
+			defer cancel()
+		}
 		show("reaching the cluster")
 		client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: c.target.addrs, Credential: credential, Zone: ident.Zone(c.zone), Background: true})
 		if err != nil {

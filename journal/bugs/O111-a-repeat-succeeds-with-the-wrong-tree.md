@@ -10,6 +10,8 @@
 | With `--delete`, a list whose paths started at the wrong folder copied nothing, without a word. | The summary counts the paths that neither tree has. They are no failure, since a repeat finds the same of all that it has deleted. | `transfer.TestListedPathsThatNeitherTreeHasAreCounted` |
 | A share failed, and asked for the `--delete` that it had, where a hard link replaced a folder of another share. | The search for other names forbids deletion only if a listing has failed. | `transfer.TestAHardLinkReplacesAFolderOfAnotherShare` |
 | An import to `/mnt/shoal/reef` made `/mnt/shoal/mnt/shoal/reef`. | A path through a mount is refused, with the right spelling. | None. It was tried on a local cluster. |
+| `--delete` removed the source itself, if that lay inside the target and was named through a symbolic link. | The check for that goes by the folder's real name. | The same. |
+| A credential that expired during an import gave 21,000 lines of "permission denied". | The command stops then, and says why. | The same. |
 
 **What remains.** Moving a folder changes no time of the files in it. So if it takes the place of another whose files have the same names, sizes and times, only `--verify` finds the difference.
 The same goes for new bytes under an old size and time, if something has since moved the copy's change time.

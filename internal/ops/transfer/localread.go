@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -36,7 +37,7 @@ func openLocal(folder string, user fsop.User) (*local, *node, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("the local folder %q cannot be opened: %w", folder, err)
 	}
-	absolute, _ := filepath.Abs(folder) // The name only helps to notice a copy into itself.
+	absolute, _ := os.Readlink(pathOf(fd)) // The name only helps to notice a copy into itself.
 	top := &node{name: filepath.Base(absolute)}
 	top.Mode = syscall.S_IFDIR
 	return &local{handles: handles{top: fd, open: map[*node]*handle{}}, user: user}, top, nil
