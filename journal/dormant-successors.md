@@ -57,10 +57,20 @@ The tester's case ran again on four cores, with six nodes, 1,024 shards and a st
 | A process is killed, and started again 2 s later. | 27.6 to 31.0 s | 2.9 s, twice |
 | A zone vanishes. | 30.6 s | 3.0 and 2.9 s |
 
+## An outage that follows throttling
+Pulses rest for 14 s after throttling, so an outage could pass unseen for 18 s. Seed 11334 found that.
+
+- **Going by overdue requests for data** covered busy nodes. For idle ones the simulator was made to wait 14 s longer, which a reviewer, a model, undid.
+- **Reading the pulse every 2 s throughout a rest** was not built. Under one limit for all requests it would bring [B12](bugs/B12-signs-of-life-starve-flushes.md) back.
+- **Consenting throughout a rest** was not built either. One SlowDown would have every working set of that node copied.
+- **Reading until a read fails, and consenting from then on,** was kept. A store that limits only PUTs causes no consent. One that refuses the read gets no other in that rest.
+
+`TestIdleNodesNoticeAnOutageThatFollowsThrottling` fails without the reads.
+
 ## What it leaves out
 - **A failure before the owner has noticed the outage,** which takes up to 3.5 s. That includes one event which takes a zone and the bucket together. Consent that is always given would cover it, if witnesses could tell a living owner that its successor never woke.
   Those would have to be asked by every takeover and handoff, and be replaced when they restart.
-- **The same for up to 18 s after throttling,** since pulses then rest. Seed 11334 found that. A resting node now also goes by its overdue requests for data, so this is left only for an idle one.
+- **The same for up to 18 s after throttling, on an idle node, if the store then refuses only PUTs.** Its probes still pass.
 - **A second failure in the same outage.** A successor has two replicas and no successor of its own. A node that restarts cannot join without the bucket.
 - **An owner that has consented cannot vouch alone,** until 3 s after the bucket is back.
 - **Mounts of 0.3.0** do not hear of woken successors, and wait as before.

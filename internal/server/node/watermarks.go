@@ -79,7 +79,7 @@ func (n *Node) keepPulse(ctx context.Context, o Options) {
 			if errors.Is(err, bucket.ErrThrottled) {
 				restUntil = time.Now().Add(4 * watermark.RestFor)
 			} else if err == nil && rest {
-				_ = clock.Sleep(ctx, watermark.RestFor) // the loop notices the end
+				n.parts.outage.rest(ctx, o.Clock, func(ctx context.Context) error { return watermark.Probe(ctx, o.Bucket, c.Cluster, o.Name) })
 			}
 		}
 		<-beat.Done()

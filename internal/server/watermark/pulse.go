@@ -46,6 +46,12 @@ func Beat(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, name iden
 	return err
 }
 
+// Probe reads a node's own pulse, to learn without a PUT whether the store answers.
+func Probe(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, name ident.NodeName) error {
+	_, _, err := b.Get(ctx, pulsePrefix(cluster)+string(name), bucket.Range{})
+	return err
+}
+
 // Pulses is a reading of the nodes' pulses.
 type Pulses struct {
 	store   *config.Store

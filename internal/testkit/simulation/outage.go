@@ -8,7 +8,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
-	"github.com/shoal-fs/shoal/internal/server/watermark"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -38,9 +37,7 @@ func (r *run) outageStorm(random *rand.Rand) error {
 	defer endExcuse()
 	r.CutBucket(simcluster.AllNodes)
 	if oneIn(random, 4) {
-		if time.Sleep(OutageNoticed); r.Bucket.Stats().Throttled > 0 { // An idle node may be sparing the store its requests.
-			time.Sleep(watermark.RestFor)
-		}
+		time.Sleep(OutageNoticed)
 		(&blow{r, random, succeededWithin}).crashAndAwaitSuccessors()
 		r.HealBucket(simcluster.AllNodes)
 	} else {

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/simulation"
@@ -103,6 +105,33 @@ func TestAnOutageThatFollowsThrottlingIsNoticedByAFlush(t *testing.T) {
 		defer cancel()
 		w.must(f.append(ctx, writer, 100))
 	})
+}
+
+func TestIdleNodesNoticeAnOutageThatFollowsThrottling(t *testing.T) {
+	t.Parallel()
+	ofPuts, ofAll := quickBucket, quickBucket
+	ofPuts.ThrottledPrefix, ofAll.SlowDowns = config.WatermarksPrefix, 0.5
+	for name, grudging := range map[string]bucket.MemoryOptions{"of PUTs": ofPuts, "of all requests": ofAll} {
+		for _, lull := range []time.Duration{3 * time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprint(name, " by ", lull), func(t *testing.T) {
+				inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+					writer := w.client("writer")
+					f := w.newFile(writer, ident.Root, "f", 100)
+					w.Bucket.SetOptions(grudging)
+					time.Sleep(10 * time.Second)
+					w.Bucket.SetOptions(quickBucket)
+					time.Sleep(lull)
+					owner := w.owner(ident.Root)
+					w.CutBucket(simcluster.AllNodes)
+					time.Sleep(simulation.OutageNoticed)
+					w.Kill(simcluster.Target(owner))
+					ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+					defer cancel()
+					w.must(f.append(ctx, writer, 100))
+				})
+			})
+		}
+	}
 }
 
 // The old owner has nothing to flush, and no way to learn that it has been replaced.
