@@ -22,7 +22,7 @@ func TestADenseMergeOfColdRunsOverlapsItsRequests(t *testing.T) {
 		began := time.Now()
 		checkpoint(t, s)
 		took, inTurn := time.Since(began), time.Duration(cold.Stats().Gets)*latency
-		if t.Logf("the merge took %v, and its GETs in turn would take %v", took, inTurn); took >= inTurn {
+		if t.Logf("the merge took %v, and its GETs in turn would take %v", took, inTurn); took > inTurn*3/4 {
 			t.Error("that is too long")
 		}
 		if found, _, err := scan(t.Context(), s, "", ""); err != nil || len(found) != 2*keys {

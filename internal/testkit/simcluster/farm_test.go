@@ -126,7 +126,7 @@ func TestALargeFarmDoesNotConnectEveryWorkerToEveryNode(t *testing.T) {
 			}
 			return rest(3 * time.Second)
 		})
-		if nodes := *farmNodes; growing.Dials > 3*dayNodes || joining.Dials > 7*dayNodes || stalled.Dials > nodes/4 {
+		if nodes := *farmNodes; growing.Dials > 3*dayNodes || joining.Dials > 6*dayNodes || stalled.Dials > nodes/4 {
 			t.Error("too many connections were made")
 		}
 		if *farmFaults {

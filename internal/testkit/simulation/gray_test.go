@@ -362,20 +362,23 @@ func TestStatusGivesTheBucketsReason(t *testing.T) {
 
 func TestAnOwnerWithAHungDiskReadsFromItsReplicas(t *testing.T) {
 	t.Parallel()
-	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
-		f := w.newFile(w.client("writer"), ident.Root, "f", 500_000)
-		time.Sleep(5 * time.Second)   // the owner no longer has the record in memory
-		defer time.Sleep(time.Second) // for the reads that were given up
-		defer w.Disk(ident.NodeName(w.owner(f.ino))).Hang()()
-		reader, err := w.Client(w.ctx, "reader", "") // One with a zone might be sent to a replica at once.
-		w.must(err)
-		open, got, began := reader.Open(f.ino), make([]byte, len(f.want)), time.Now()
-		defer open.Close()
-		_, err = open.Read(w.ctx, got, 0)
-		if took := time.Since(began); err != nil || !slices.Equal(got, f.want) || took < stall.Timeout || took > 2*stall.Timeout {
-			w.Errorf("the read took %v: %v", took, err)
-		}
-	})
+	for _, zone := range append([]ident.Zone{""}, simcluster.Zones...) {
+		inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
+			f := w.newFile(w.client("writer"), ident.Root, "f", 500_000)
+			time.Sleep(5 * time.Second)   // the owner no longer has the record in memory
+			defer time.Sleep(time.Second) // for the reads that were given up
+			defer w.Disk(ident.NodeName(w.owner(f.ino))).Hang()()
+			reader, err := w.Client(w.ctx, "reader", zone)
+			w.must(err)
+			open, got, began := reader.Open(f.ino), make([]byte, len(f.want)), time.Now()
+			defer open.Close()
+			_, err = open.Read(w.ctx, got, 0)
+			// A reader with a zone may be sent to a replica at once, and never meet the hung disk.
+			if took := time.Since(began); err != nil || !slices.Equal(got, f.want) || zone == "" && took < stall.Timeout || took > 2*stall.Timeout {
+				w.Errorf("the read from zone %q took %v: %v", zone, took, err)
+			}
+		})
+	}
 }
 
 func TestAHandoffFromANodeThatLosesLargePacketsIsSoonGivenUp(t *testing.T) {

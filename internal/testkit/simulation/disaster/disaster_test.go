@@ -89,6 +89,11 @@ func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
 	}
 }
 
+// In this seed an old owner's last records have outlived a successor that gave their positions to other writes.
+func TestARenameDoesNotRelyOnAReusedPosition(t *testing.T) {
+	simulateSeeds(t, disaster.FirstWithOutages+15, disaster.FirstWithOutages+15)
+}
+
 func TestSomeSnapshotChangesIfASalvageKeepsThemAll(t *testing.T) {
 	if simcluster.RaceDetector || testing.Short() {
 		t.Skip("it takes many seeds")
