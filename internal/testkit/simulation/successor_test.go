@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/simulation"
 )
@@ -132,6 +133,24 @@ func TestIdleNodesNoticeAnOutageThatFollowsThrottling(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Under one tight limit for the whole bucket, luck decides which PUTs pass. Here the pulses always do, and the epoch never.
+func TestFailoverDoesNotWaitForAThrottledEpoch(t *testing.T) {
+	knownbug.Open(t, "B31", "the write still waits")
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+		writer, owner, grudging := w.client("writer"), w.owner(ident.Root), quickBucket
+		f := w.newFile(writer, ident.Root, "f", 100)
+		grudging.ThrottledPrefix = config.Key
+		w.Bucket.SetOptions(grudging)
+		time.Sleep(20 * time.Second)
+		w.Kill(simcluster.Target(owner))
+		ctx, cancel := context.WithTimeout(w.ctx, 10*time.Second)
+		defer cancel()
+		if err := f.append(ctx, writer, 100); err != nil {
+			w.Errorf("the write still waits after 10 s: %v", err)
+		}
+	})
 }
 
 // The old owner has nothing to flush, and no way to learn that it has been replaced.
