@@ -74,6 +74,7 @@ func (d *disk) write(q queue, name chunk.Name, record []byte) error {
 	}
 	at := place{s.number, uint32(s.size) + recordHeadSize, uint32(len(record)) - recordHeadSize}
 	written, err := s.file.WriteAt(record, s.size)
+	s.startWriteback(s.size, s.size+int64(written))
 	d.queues[q].bytes += int64(written)
 	d.mu.Lock()
 	if s.size += int64(written); err == nil {

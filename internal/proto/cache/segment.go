@@ -160,6 +160,15 @@ func (s *segment) seal() error {
 	return err
 }
 
+// startWriteback sends the disk each MiB that a write has filled. The kernel would send half a minute's at once, and a
+// journal on the same disk would wait for those.
+func (s *segment) startWriteback(from, to int64) {
+	const unit = 1 << 20
+	if from, to = from/unit*unit, to/unit*unit; to > from {
+		_ = unix.SyncFileRange(int(s.file.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE) // Each read is checked anyway.
+	}
+}
+
 // remove copes with a file that was never opened, or is already gone.
 func (s *segment) remove() error {
 	s.file.Close()
