@@ -10,8 +10,10 @@
 | With `--delete`, a list whose paths started at the wrong folder copied nothing, without a word. | The summary counts the paths that neither tree has. They are no failure, since a repeat finds the same of all that it has deleted. | `transfer.TestListedPathsThatNeitherTreeHasAreCounted` |
 | A share failed, and asked for the `--delete` that it had, where a hard link replaced a folder of another share. | The search for other names forbids deletion only if a listing has failed. | `transfer.TestAHardLinkReplacesAFolderOfAnotherShare` |
 | An import to `/mnt/shoal/reef` made `/mnt/shoal/mnt/shoal/reef`. | A path through a mount is refused, with the right spelling. | None. It was tried on a local cluster. |
-| `--delete` removed the source itself, if that lay inside the target and was named through a symbolic link. | The check for that goes by the folder's real name. | The same. |
-| A credential that expired during an import gave 21,000 lines of "permission denied". | The command stops then, and says why. | The same. |
+| `--delete` removed the source itself, if that lay inside the target and was named through a symbolic link. | The check for that goes by the folder's real name. | `mount.TestATransferThroughAMountNeverDeletesItsOwnSource`, written after the fix |
+| A credential that expired during an import gave 21,000 lines of "permission denied". | The command stops then, and says why. | None. It was tried on a local cluster. |
+| `--delete` also removed a source that was the root of a project's mount, or of a project's credential. A root lacks its folder's name. | Folders with one inode number are also the same if they have one change time. The number alone would mistake another cluster's mount. | `mount.TestATransferThroughAMountNeverDeletesItsOwnSource` |
+| A list that started at the wrong folder still ended with success. | The command fails if neither tree has the first name of any path. So does the repeat of a list that only deletes names at the top, which looks the same. | `transfer.TestAListThatStartsAtAnotherFolderIsRefused` |
 
 **What remains.** Moving a folder changes no time of the files in it. So if it takes the place of another whose files have the same names, sizes and times, only `--verify` finds the difference.
-The same goes for new bytes under an old size and time, if something has since moved the copy's change time.
+The same goes for new bytes under an old size and time, if something has since moved the copy's change time. That is [O113](O113-a-touched-copy-hides-new-bytes.md).

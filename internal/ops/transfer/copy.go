@@ -164,7 +164,7 @@ func (j *Job) replace(ctx context.Context, e *entry, action Action) (err error) 
 	if e.old = made; !j.Verify || j.DryRun || from == nil {
 		return nil
 	}
-	if e.old, err = j.lookAgain(ctx, made); err != nil {
+	if e.old, err = describeAgain(ctx, j.target, made); err != nil {
 		return err
 	}
 	return j.verify(ctx, e)
@@ -211,7 +211,7 @@ func (j *Job) persist(ctx context.Context, e *entry, change func() error) error 
 func (j *Job) unlocking(ctx context.Context, f *folder, change func() error) error {
 	err := change()
 	for try := 1; try < mostTries && errors.Is(err, syscall.EACCES) && !j.user.Privileged() && j.user.Owns(&f.to.Attr); try++ {
-		have, unknown := j.lookAgain(ctx, f.to)
+		have, unknown := describeAgain(ctx, j.target, f.to)
 		writable := *have
 		writable.SetPermissions(have.Mode | 0o700)
 		if f.unlocked.Store(true); unknown != nil || j.target.restate(ctx, have, &writable) != nil {
@@ -238,7 +238,7 @@ func (j *Job) delete(ctx context.Context, f *folder, old *node) {
 // empty deletes what is in a folder of the target, unless that cannot be listed.
 func (j *Job) empty(ctx context.Context, dir *node) (listed bool) {
 	entries, err := j.target.list(ctx, dir)
-	if dir.isSameFolder(j.tops.from) {
+	if j.isSameFolder(ctx, j.tops.from, dir) {
 		err = errInsideItself
 	} else if err == nil {
 		err = j.target.describe(ctx, dir)

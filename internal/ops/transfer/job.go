@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -166,7 +167,7 @@ func (j *Job) run(ctx context.Context, from, to *node) error {
 		j.target = dryRun{j.target}
 	}
 	if j.Delete {
-		if err := j.checkNotEmptied(ctx, from, to); err != nil {
+		if err := cmp.Or(j.checkNotEmptied(ctx, from, to), j.checkListFits(ctx, from, to)); err != nil {
 			return err
 		}
 	}
@@ -198,6 +199,23 @@ func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
 		return errors.New("the source is empty, so --delete would remove everything: check that it is mounted, or remove the copy yourself")
 	}
 	return err
+}
+
+// checkListFits guards against a list that starts at another folder, whose paths would all pass for deleted. It looks only at their
+// first names, since a repeat finds nothing of what has been deleted.
+func (j *Job) checkListFits(ctx context.Context, from, to *node) error {
+	if len(j.Only) == 0 {
+		return nil
+	}
+	names := slices.Sorted(maps.Keys(j.Only))
+	for _, name := range names {
+		original, err1 := j.source.lookup(ctx, from, name)
+		old, err2 := j.target.lookup(ctx, to, name)
+		if original != nil || old != nil || cmp.Or(err1, err2) != nil {
+			return nil // The walk meets any error again.
+		}
+	}
+	return fmt.Errorf("neither tree has %q, or any other listed path: unless all have been deleted already, make the paths start at the source folder", names[0])
 }
 
 // isMine reports whether the files in a folder are of this job's share. It goes by the path, which is the same on every machine.

@@ -3,6 +3,7 @@ package transfer_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -111,6 +113,47 @@ func TestListedPathsThatNeitherTreeHasAreCounted(t *testing.T) {
 		s.must(err)
 		if unknown := s.in(transfer.Options{Only: only, Delete: true}).Counts.Unknown.Load(); unknown != 3 {
 			t.Errorf("%d paths are unknown", unknown)
+		}
+	})
+}
+
+func TestAListThatStartsAtAnotherFolderIsRefused(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		listing := func(paths ...string) transfer.Options {
+			only, err := transfer.Select("/old", paths)
+			s.must(err)
+			return transfer.Options{Only: only, Delete: true}
+		}
+		s.sh("mkdir shot; touch removed shot/removed shot/frame")
+		astray := listing("old/shot/frame", "old/removed")
+		for _, astray.DryRun = range []bool{true, false} {
+			in := newOutcome(astray).Import(s.ctx, s.mover, s.user, s.local("old"), "/show")
+			s.in(plain)
+			for _, err := range []error{in, newOutcome(astray).Export(s.ctx, s.mover, s.user, "/show", s.local("out"))} {
+				if !strings.Contains(fmt.Sprint(err), `neither tree has "old"`) {
+					t.Errorf("the job ends with %v", err)
+				}
+			}
+		}
+		s.sh("rm removed shot/removed")
+		for _, paths := range [][]string{{"removed"}, {"shot/removed"}, {"shot/removed"}, {}} {
+			s.in(listing(paths...))
+		}
+		s.wantSame()
+	})
+}
+
+// Both trees are local, since the simulated cluster's clock is far ahead of the source's.
+func TestATouchedCopyDoesNotHideNewBytes(t *testing.T) {
+	knownbug.Open(t, "O113", "the copy still has")
+	withStudio(t, withACLs, func(s studio) {
+		for _, change := range []string{"echo one > texture; touch -d @1000 texture; mkdir ../out", "echo two > texture; touch -d @1000 texture ../out/texture"} {
+			s.sh(change)
+			o := newOutcome(plain)
+			s.wantFailures(o, o.CopyCutShort(s.ctx, s.local("old"), s.local("out")), nil)
+		}
+		if got := s.sh("cat ../out/texture"); got != "two\n" {
+			t.Errorf("the copy still has %q", got)
 		}
 	})
 }

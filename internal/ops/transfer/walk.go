@@ -117,7 +117,7 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 			if j.consider(ctx, e) {
 				due = append(due, e)
 			}
-		case e.from.isSameFolder(j.tops.to):
+		case j.isSameFolder(ctx, e.from, j.tops.to):
 			j.fail(ctx, e.from, errInsideItself)
 		default:
 			below = append(below, &folder{parent: f, from: e.from, to: e.old, only: f.only[e.name], walk: f.walk, everyShare: f.everyShare, doubtful: f.doubtful})
@@ -130,8 +130,17 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 	}
 }
 
-// isSameFolder reports whether a folder is one of the other side. A mount shows the cluster's inode numbers.
-func (n *node) isSameFolder(other *node) bool { return n.Ino == other.Ino && n.name == other.name }
+// isSameFolder reports whether a folder of the source is one of the target. A mount shows the cluster's inode numbers and change
+// times, but its root has another name. The source is looked at before and after the target, in case the folder is busy.
+func (j *Job) isSameFolder(ctx context.Context, from, to *node) bool {
+	if from.Ino != to.Ino {
+		return false
+	}
+	before, err1 := describeAgain(ctx, j.source, from)
+	between, err2 := describeAgain(ctx, j.target, to)
+	after, err3 := describeAgain(ctx, j.source, from)
+	return from.name == to.name || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
+}
 
 func (j *Job) mayDelete(f *folder) bool {
 	return j.Delete && (!f.doubtful || !RuleDeleteOnlyListed.Kept())
@@ -309,7 +318,7 @@ func (j *Job) finish(ctx context.Context, f *folder) (err error) {
 	}
 	differs := !have.hasAttrsOf(want)
 	if f.unlocked.Load() {
-		have, err = j.lookAgain(ctx, f.to)
+		have, err = describeAgain(ctx, j.target, f.to)
 	}
 	if err == nil && (differs || f.changed.Load()) {
 		err = j.target.restate(ctx, have, want)
@@ -320,9 +329,9 @@ func (j *Job) finish(ctx context.Context, f *folder) (err error) {
 	return err
 }
 
-// lookAgain describes a node of the target afresh.
-func (j *Job) lookAgain(ctx context.Context, n *node) (*node, error) {
+// describeAgain returns a node as it is now.
+func describeAgain(ctx context.Context, tree side, n *node) (*node, error) {
 	now := *n
 	now.stated = false
-	return &now, j.target.describe(ctx, &now)
+	return &now, tree.describe(ctx, &now)
 }
