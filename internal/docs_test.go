@@ -22,8 +22,8 @@ var (
 func filesEndingIn(t *testing.T, root fs.FS, ending string) map[string]string {
 	t.Helper()
 	files := map[string]string{}
-	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
-		if name == ".git" || name == "bin" || name == "dist" {
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (name == ".git" || name == "bin" || name == "dist") {
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(name, ending) {
