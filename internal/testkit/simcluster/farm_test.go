@@ -126,7 +126,8 @@ func TestALargeFarmDoesNotConnectEveryWorkerToEveryNode(t *testing.T) {
 			}
 			return rest(3 * time.Second)
 		})
-		if nodes := *farmNodes; growing.Dials > 3*dayNodes || joining.Dials > 6*dayNodes || stalled.Dials > nodes/4 {
+		// A node makes 59 to 70 dials in a growth to 60, and 79 in one to 300. One that asks every other for its history makes 79 at 60.
+		if nodes := *farmNodes; growing.Dials > 3*dayNodes || joining.Dials > 6*dayNodes+nodes/20 || stalled.Dials > nodes/4 {
 			t.Error("too many connections were made")
 		}
 		if *farmFaults {
