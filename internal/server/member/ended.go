@@ -53,10 +53,13 @@ func (m *Member) noteRefusal(n config.Node) {
 		m.pollAll()
 	}
 	m.mu.Unlock()
-	if news && clock.Sleep(m.ctx, endedTogether) == nil {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.planIfDue()
+	// A node whose poll was under way has been passed over, and its reply still names the old planner. So all are polled again.
+	for _, step := range []func(){m.pollAll, m.planIfDue} {
+		if news && clock.Sleep(m.ctx, endedTogether/2) == nil {
+			m.mu.Lock()
+			step()
+			m.mu.Unlock()
+		}
 	}
 }
 
