@@ -4,6 +4,10 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Resizing and crowds
 
+- At their [peak on separate machines](separate-machines.md#six-nodes-peak), six nodes store 1.4 times what is written, and read more than that from the bucket. Suspects are chunks that are flushed while they are written, and fresh frames that push textures out of the disk caches.
+- After a large drain, clients spend up to 2.3 s connecting for a cache read. The leavers close all their connections at once, and thousands of packets a second are sent again.
+- With 300 nodes, the node that plans sends 30 MB/s of configurations, and was once taken out of service for slow packets.
+- Render night's shares all go through the shots in the same order, so few shots are busy at a time, and under 4 GB stays unflushed.
 - A client's first task on a large cluster needs a full handshake with each node that it touches. Tickets that any node could resume would save the signatures. A holder also has a goroutine for each node's heartbeats, where one would do.
 - A look-up spends 5% of a node's time in the overlay's B-tree, and 3% in reading the clock.
 - Changes of listings, batched transactions in a burst, and 4,096 shards by default are not built.

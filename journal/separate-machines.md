@@ -46,8 +46,8 @@ One night machine had lost half of its processors, and its three nodes went in a
 and reading ahead in the log fetched them all for each frame that was read. Reads timed out after 3 s and began again. The owner now names the records that it wants. In its test, a frame of 98 KB had cost 1,705 KB.
 A reader in the owner's own zone now also goes to the old replica there. This probably explains [an earlier run's calls of 93 s](bounded-queues.md#a-resize-on-full-links), which we had blamed on the background connection.
 
-**Compaction doubled the day nodes' traffic with the bucket.** Once the oldest frames were being deleted, they read 255 to 330 MB/s from it and stored 220 to 250, for 135 written.
-A pack is half dead for a minute, is rewritten, and then dies. The counts do not say what each request was for, so this is inferred from when it began. A shard that is losing data now leaves its packs alone for their first ten minutes.
+**The day nodes' traffic with the bucket doubled, and we blamed compaction.** Once the oldest frames were being deleted, they read 255 to 330 MB/s from it and stored 220 to 250, for 135 written.
+A pack is half dead for a minute, is rewritten, and then dies. The counts do not say what each request was for, so this is inferred from when it began. It is at most part of the cause, since [a later run](#six-nodes-peak) had nearly as much with no frame deleted. A shard that is losing data now leaves its packs alone for their first ten minutes.
 We first spared all young packs, which only delayed the shrinking of a bucket at rest, and five tests said so. The steady window had ended before the first deletion, so it was also too easy a baseline.
 
 **The slowest frames at 60 nodes were slower than at six.** [Placement](placing-frames.md) judged a node by the lower quartile of its commits. A machine that keeps losing its processors has a good quartile and a bad mean, and a frame waits for the sum. It now uses the mean.
@@ -55,6 +55,42 @@ We first spared all young packs, which only delayed the shrinking of a bucket at
 **Leavers flush first.** With 54 of 60 nodes leaving, the six that stay would fetch and store all that is unflushed. Each leaver now flushes a shard before it hands it off, for up to 20 s, at its background rate.
 [An earlier try](resizing.md#at-half-of-the-peak) lost when the store was one machine and a handoff could wait for the bucket. Run 2 had this change, but only 2.6 and 3.6 GB were unflushed, so it does not show the gain.
 Handoffs are no longer paced by their lease holders, since a holder's contacts travel with the shard.
+
+## Run 3
+
+This ran cdb5f790, with those changes, on new machines with 100 Go clients each. They were slower: bare TCP gave a day node 300 MB/s, and 8 tasks a second turned out to be 90% of their peak.
+So it cannot be compared with run 2, and does not show what any of the changes gained. The steady window had 1,155 tasks, with a median of 10.9 s and a p99 of 52.9 s.
+
+| resize | growing | shrinking | longest call, s | Go clients: growing, shrinking |
+| --- | --- | --- | --- | --- |
+| 1 | 0.79 | 0.75 | 1.5 | 1.7, 1.3 |
+| 2 | 0.71 | 0.54 | 1.9 | 3.6, 1.4 |
+| 3 | 1.07 | 0.96 | 5.1 | 2.1, 1.5 |
+| 4 | 1.06 | 1.07 | 3.7 | 2.5, 1.5 |
+| 5, with a burst | 2.24 | 1.30 | **11.0, a failed gate** | 2.1, 2.4 |
+| All five, of 2,391 and 1,708 tasks | **1.48** | **1.17** | | 2.8, 1.8 |
+
+The ratios under 1 flatter. Between the resizes the same six nodes had a p99 of 21 to 29 s, though those windows lose their longest tasks to the next growing.
+
+The burst was meant to leave 20 GB unflushed: at 60 nodes, 38 machines wrote up to 30 GB at full speed. Only 5.8 GB was left at the shrink, so that case is still not run. The burst took five night nodes out of service,
+and five calls took 10 to 11.2 s, mostly in connecting. We did not trace those. That stretch is scored apart, as a node being down, and gave 1.83.
+
+**Sound day nodes were taken out of service seven times,** each for a slow journal, and twice with no resize under way. Their caches were on the journals' disks. The kernel wrote back half a minute of the cache's writes at once, at 400 to 600 MB/s for about 8 s.
+The cache now starts writing back each MiB as it fills. In the closed loop below, each disk took an even 130 to 210 MB/s, and no node was taken out. That was under two minutes, so it does not prove the cure.
+
+## Six nodes' peak
+
+On the machines of run 3, 200 mounts ran whole tasks back to back beside 3,700 Go clients. Each column is one run of 65 s, after 45 s of warm-up.
+
+| | d3706c6 | 1dd0d9fa |
+| --- | --- | --- |
+| Tasks a second | 5.0 | 8.9 |
+| The same, in the warm-up | 6.2 | 7.8 |
+| A task's median wait, s | 40 | 17 |
+| The longest call, s | 7.0 | 1.4 |
+
+One of 0.3.0's nodes lost half its processors to its host, and nodes were twice taken out of service. So the gain is somewhere from 1.3 to 1.8 times, and the goal was 2.
+A node sent about 185 MB/s and received 165, or 58% of bare TCP. Its tunnel was as busy as it gets, since most packets are small. The nodes also read 213 MB/s from the bucket and stored 248, for about 175 written. We have not traced either.
 
 ## The studio's peak
 
@@ -72,3 +108,14 @@ Just before, bare TCP sent 8.8 GB/s from those 24 machines. A write is sent on t
 
 On 94347214, 3,800 Go clients rendered through 12 -> 300 -> 12, with eight nodes on each machine of 4 cores. No node had over 5 shards after 31 s, and the drain took 12 s. **The gate of 10 s failed,** with calls of up to 130 s.
 The machines of 200 clients ran out of processors in their handshakes, and most stayed so for 100 s. Nodes were declared down 59 times, though none had failed.
+
+[Two feedback loops in a starved client](connections.md) were then removed. The second run was on 1bf08ea7, and also had half as many clients on a machine, so it does not separate the two. At 300 nodes, one zone's processes were frozen for 20 s. **Every gate held.**
+
+| | the change took, s | p99 against steady | longest call, s |
+| --- | --- | --- | --- |
+| Growing | 17 | 5.6 | 3.0 |
+| A zone frozen | | 9.9 | 3.5 |
+| Shrinking | 12 | 3.5 | 2.7 |
+
+The steady p99 was 0.64 s. A light task is three times slower at 300 nodes even at the median, probably because it connects to most of the nodes that it needs. Besides the frozen ones, night nodes were declared down 18 times.
+These machines allow a process 20,000 descriptors, and a client takes two on each day node, so 20,000 clients could not be run on them.
