@@ -52,3 +52,8 @@ Warming a successor's metadata all the time was passed over, since it would save
 
 ## What went wrong
 The extra round of polls took for granted that the watcher had a record of every node, which only a tick made. A seed in which a node joined just before a refusal crashed there.
+
+## A planner that is killed just before a tick
+
+A reviewer, a model, saw reads take 510 ms after a kill, in place of 45, once in about 200 simulated runs. The watchers' polls were under way as the refusal came, and their replies still named the old planner.
+A watcher now polls all nodes again before it plans. `TestAPlannerThatIsKilledJustBeforeATickIsReplacedAtOnce` failed 35 of 40 runs without that, and none with it.
