@@ -1,141 +1,149 @@
 # The journal
 
 Each file records one design decision: the problem, every option that was tried with its numbers, what failed, and why the winner was chosen.
-A file describes the code as it was then, and may use names that have since changed. [`bugs/`](bugs/) has a file for each bug, by its id.
+A file describes the code as it was then, and may use names that have since changed. [Bugs](#bugs) have files of their own.
+
+To learn why Shoal has its shape, read [the main job](main-job.md), [the options passed over](options-passed-over.md), [segments](segments.md), [read leases](read-leases.md) and [resizing](resizing.md), in that order.
+To find work, start at [the leads](#leads-that-nobody-has-followed).
 
 ## The whole
 
-- [The first whole version](first-version.md)
-- [The main job and its number](main-job.md)
-- [What the first benchmark hid](true-benchmark.md)
-- [Options passed over on paper](options-passed-over.md)
+- [The first whole version](first-version.md). What did the baseline of later measurements achieve?
+- [The main job and its number](main-job.md). Which one job and number do we tune against?
+- [What the first benchmark hid](true-benchmark.md). Which of its results had the benchmark made itself?
+- [Options passed over on paper](options-passed-over.md). Which designs were ruled out before any code existed?
 
 ## Ownership and the configuration
 
-- [The configuration: storing it, spreading it, and stopping cleanly](configuration.md)
-- [The planner: who is alive, who plans, and how fast shards move](planner.md)
-- [Routing](routing.md)
-- [Making a tenfold resize cheap](resizing.md)
-- [Render night on separate machines](separate-machines.md)
-- [Serving a crowd without losing the nodes](crowds.md)
-- [Idle traffic that does not grow with the cluster](idle-traffic.md)
-- [Connections among 20,000 clients and 300 nodes](connections.md)
-- [One busy shard, and its handoff](one-busy-shard.md)
-- [How an owner hides changes, and what it does not keep](owner.md)
-- [The commit pipeline](commit-pipeline.md)
-- [Proving that nodes share one bucket](one-bucket.md)
-- [When a machine may be thrown away](stops-and-drains.md)
-- [Draining a node that is full of dirty data](draining-dirty-data.md)
-- [A drain that has a deadline](drain-deadline.md)
-- [When a shard counts as served](served-shards.md)
-- [Machines that half work](half-working-machines.md)
-- [Spot nodes](spot-nodes.md)
-- [Upgrading without a stop](upgrades.md)
+- [The configuration: storing it, spreading it, and stopping cleanly](configuration.md). How can one object in a bucket take the place of a consensus service?
+- [The planner: who is alive, who plans, and how fast shards move](planner.md). How is a dead node noticed and replaced within 4 s?
+- [Routing](routing.md). How does a client cheaply leave a hung owner, and learn of new nodes?
+- [Making a tenfold resize cheap](resizing.md). Why did the p99 rise 39 times in the first resize with 4,000 clients?
+- [Render night on separate machines](separate-machines.md). What does a resize cost where nodes share no processors or links?
+- [Serving a crowd without losing the nodes](crowds.md). How do heartbeats get past thousands of handshakes?
+- [Idle traffic that does not grow with the cluster](idle-traffic.md). Why did 120 idle nodes send 400 MB/s?
+- [Connections among 20,000 clients and 300 nodes](connections.md). How do we avoid connecting everybody to everybody?
+- [One busy shard, and its handoff](one-busy-shard.md). Why did one shard stop at 37,000 operations a second with idle cores?
+- [How an owner hides changes, and what it does not keep](owner.md). What do readers see while a change waits for its commit?
+- [The commit pipeline](commit-pipeline.md). Why is the path of a record a package of its own?
+- [Proving that nodes share one bucket](one-bucket.md). What keeps nodes on a copy of the bucket out of the real cluster?
+- [When a machine may be thrown away](stops-and-drains.md). How does "safe to delete" stay true when machines come back?
+- [Draining a node that is full of dirty data](draining-dirty-data.md). Does a handoff's pause grow with the unflushed data?
+- [A drain that has a deadline](drain-deadline.md). How do nine of twelve nodes leave within 30 s?
+- [When a shard counts as served](served-shards.md). Why was `status` too hopeful?
+- [Machines that half work](half-working-machines.md). What finds a node that answers pings, but does no useful work?
+- [Spot nodes](spot-nodes.md). How may all the night's machines vanish at once?
+- [Upgrading without a stop](upgrades.md). Can an unchanged 0.3.0 be one side of a rolling upgrade?
 
 ## The journal and writes
 
-- [Segments: commit, takeover and admission](segments.md)
-- [The journal volume](volume.md)
-- [Vouching after a restart](restarted-replicas.md)
-- [An owner that outlives both of its other replicas](living-owner.md)
-- [Reading during a takeover](early-reads.md)
-- [A dead worker's silence outlasts its shard's owner](carried-silence.md)
-- [Failover without the bucket](dormant-successors.md)
-- [The write path](write-path.md)
-- [Bounded queues](bounded-queues.md)
-- [Placing frames where commits are quick](placing-frames.md)
-- [Large writes in pieces](writes-in-pieces.md)
-- [What a small write costs](cost-of-a-write.md)
-- [Several connections to a node](several-connections.md)
-- [A change in one round trip](early-answers.md)
-- [Copies, and the calls of a shared folder](cheaper-changes.md)
-- [Saving on close](save-on-close.md)
-- [Waiting writers](waiting-writers.md)
-- [Ending a call](ending-a-call.md)
-- [Frame bursts into one directory](frame-bursts.md)
-- [The wire](wire.md)
-- [Who a client is](client-identity.md)
+- [Segments: commit, takeover and admission](segments.md). How does a log commit in one round trip, and change owner without moving data?
+- [The journal volume](volume.md). How do hundreds of logs share one disk's syncs and space?
+- [Vouching after a restart](restarted-replicas.md). When may a replica that could have an old disk say where a log ends?
+- [An owner that outlives both of its other replicas](living-owner.md). How does a shard go on when only its owner has every record?
+- [Reading during a takeover](early-reads.md). Must reads wait out a dead owner's lease?
+- [A dead worker's silence outlasts its shard's owner](carried-silence.md). Why did a dead worker's locks last 21 s when a zone failed too?
+- [Failover without the bucket](dormant-successors.md). Who takes a shard over when no epoch can be stored?
+- [The write path](write-path.md). Why did a small write take three to four times as long as its sync?
+- [Bounded queues](bounded-queues.md). Why did bulk writing hold a create up for 10 s?
+- [Placing frames where commits are quick](placing-frames.md). How does a new frame avoid a slow node?
+- [Large writes in pieces](writes-in-pieces.md). Can the hops of a large write overlap?
+- [What a small write costs](cost-of-a-write.md). What is left between us and a bare program with the same messages?
+- [Several connections to a node](several-connections.md). How do small records avoid waiting behind large ones?
+- [A change in one round trip](early-answers.md). How does a change cross between zones once, and not twice?
+- [Copies, and the calls of a shared folder](cheaper-changes.md). What slowed `cp`, `tar` and creates in a shared folder?
+- [Saving on close](save-on-close.md). What does a frame gain if only its `close` is durable?
+- [Waiting writers](waiting-writers.md). How do writers wait cheaply and fairly for a full journal?
+- [Ending a call](ending-a-call.md). What stops a killed job's write from landing later?
+- [Frame bursts into one directory](frame-bursts.md). How does one folder use more than one owner's journals?
+- [The wire](wire.md). What does the transport cost for each call and each connection?
+- [Who a client is](client-identity.md). What stops one client from acting as another?
 
 ## Leases, caches and reads
 
-- [Read leases](read-leases.md)
-- [Recalling a key from thousands](relayed-leases.md)
-- [Write leases](write-leases.md)
-- [The cooperative cache](cooperative-cache.md)
-- [A cache in each zone](zone-caches.md)
-- [Tiles from a disk, and from the bucket](tiles-from-disk.md)
-- [Warm evenings](warm-evenings.md)
-- [A cache on the worker's disk](worker-disk-cache.md)
-- [A cache disk that fills, and who gets its room](cache-disk.md)
-- [The read path](read-path.md)
-- [How much a tile fetches](tile-reads.md)
-- [Following a reader from frame to frame](sequences.md)
-- [Reading over a full link](full-links.md)
-- [Prefetching folders and small files](prefetching.md)
-- [Look-ups in shards that do not fit in memory](cold-metadata.md)
+- [Read leases](read-leases.md). How do 4,000 caches stay right while shards move?
+- [Recalling a key from thousands](relayed-leases.md). How is a texture that 4,000 clients hold republished quickly?
+- [Write leases](write-leases.md). What stops a mapped page from undoing another worker's write?
+- [The cooperative cache](cooperative-cache.md). How does a resize avoid sending readers to the bucket?
+- [A cache in each zone](zone-caches.md). When is a copy in each zone worth its room?
+- [Tiles from a disk, and from the bucket](tiles-from-disk.md). When should a tile bring in its whole chunk?
+- [Warm evenings](warm-evenings.md). How do night nodes with empty disks get the hot set?
+- [A cache on the worker's disk](worker-disk-cache.md). How does a second task avoid fetching the shot again?
+- [A cache disk that fills, and who gets its room](cache-disk.md). Where does the disk cache's index live, and what is evicted?
+- [The read path](read-path.md). Why was a first read slower than on MooseFS?
+- [How much a tile fetches](tile-reads.md). Why did nodes send nearly twice what programs read?
+- [Following a reader from frame to frame](sequences.md). How does read-ahead go past the end of a file?
+- [Reading over a full link](full-links.md). Why did read-ahead make single reads take 10 s?
+- [Prefetching folders and small files](prefetching.md). Why did a cold start of Python take 27 s?
+- [Look-ups in shards that do not fit in memory](cold-metadata.md). How does a read load metadata without stalling its shard?
 
 ## Many shows on one tree
 
-- [Snapshots](snapshots.md)
-- [Clones, removal and backups](clones-and-backups.md)
-- [Projects: usage, quotas and confined credentials](projects.md)
-- [Finding and slowing one job](jobs.md)
-- [POSIX ACLs](acls.md)
-- [The audit log](audit-log.md)
+- [Snapshots](snapshots.md). How do 1,024 logs agree on one instant without stalling a render?
+- [Clones, removal and backups](clones-and-backups.md). How is a tree copied without its bytes, or backed up without a stop?
+- [Projects: usage, quotas and confined credentials](projects.md). How are a show's usage and quota kept exact across shards?
+- [Finding and slowing one job](jobs.md). How does an operator rein in one job without failing it?
+- [POSIX ACLs](acls.md). Where are ACLs stored, and what do they cost a mount?
+- [The audit log](audit-log.md). How does the record of a removal survive a crash just after it?
 
 ## The bucket
 
-- [Runs, packs and the way to the bucket](runs.md)
-- [Layers: flushing a small change to a chunk](layers.md)
-- [When a shard flushes](when-to-flush.md)
-- [Slowing down only while that helps](slowdown.md)
-- [Changes that wait for a checkpoint](full-overlays.md)
-- [Storage classes](storage-classes.md)
-- [When an unlinked file goes](purging.md)
-- [The S3 client and its stand-in](bucket-stand-in.md)
-- [What counts as proof, before anything is destroyed](what-counts-as-proof.md)
-- [Damage, fsck and salvage](damage-and-fsck.md)
-- [Salvage](salvage.md)
-- [What a salvage must tell, and to whom](what-a-salvage-must-tell.md)
-- [One bad reply, and one lost request](one-bad-reply.md)
-- [Restoring to a new prefix](restore.md)
+- [Runs, packs and the way to the bucket](runs.md). How is a shard of five million files laid out in a bucket?
+- [Layers: flushing a small change to a chunk](layers.md). Why did small writes upload 81 times their bytes?
+- [When a shard flushes](when-to-flush.md). How do 100 small files come to cost one PUT?
+- [Slowing down only while that helps](slowdown.md). What if a store refuses a share of the requests at any rate?
+- [Changes that wait for a checkpoint](full-overlays.md). Why did one seed in 200 stall changes for over 10 s?
+- [Storage classes](storage-classes.md). How do cold bytes get the price of cold storage?
+- [When an unlinked file goes](purging.md). How do an unlinked file's two minutes pass while its shard keeps moving?
+- [The S3 client and its stand-in](bucket-stand-in.md). What do we assume of S3, and what do the tests run against?
+- [What counts as proof, before anything is destroyed](what-counts-as-proof.md). When may an error be taken to mean that data is gone?
+- [Damage, fsck and salvage](damage-and-fsck.md). How does a shard carry on past a chunk that it cannot read?
+- [Salvage](salvage.md). How does a shard return to service after it has lost two zones?
+- [What a salvage must tell, and to whom](what-a-salvage-must-tell.md). How does everybody whose changes were lost come to hear of it?
+- [One bad reply, and one lost request](one-bad-reply.md). What happens when a single exchange with the store is spoilt?
+- [Restoring to a new prefix](restore.md). Why can a backup not be copied over the bucket?
 
 ## The mount
 
-- [The kernel's caches under leases](kernel-caches.md)
-- [Direct reads, and pages only under leases](direct-reads.md)
-- [Which shared mappings to allow](mappings.md)
-- [Immutable files and trees](immutable.md)
-- [Trimming a request, and the first touch](mount-requests.md)
-- [Names without timeouts](names.md)
-- [Node ids, and folders that move](node-ids.md)
-- [Moving folders without making a loop](folder-moves.md)
-- [Creates through FUSE](creates-through-fuse.md)
-- [Whole calls](whole-calls.md)
-- [Changes at an old end of a file](old-ends.md)
-- [Who checks permissions](permissions.md)
-- [File locks: fencing, breaking and closing](locks.md)
-- [A mount that outlives its process](keeper.md)
-- [systemd as the last holder of a mount](systemd-store.md)
-- [Keeping jobs off the bare folder](bare-folder.md)
-- [Settings for Samba and Ganesha](gateways.md)
-- [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md)
-- [Importing and exporting a tree](import.md)
+- [The kernel's caches under leases](kernel-caches.md). How can a mount that may freeze let the kernel cache?
+- [Direct reads, and pages only under leases](direct-reads.md). Why do reads go past the page cache?
+- [Which shared mappings to allow](mappings.md). Why are writable shared mappings off by default?
+- [Immutable files and trees](immutable.md). When may the kernel answer without asking the mount?
+- [Trimming a request, and the first touch](mount-requests.md). Why did the mounts use more processor time than all the nodes?
+- [Names without timeouts](names.md). Why does the kernel keep hardly any name?
+- [Node ids, and folders that move](node-ids.md). How do handles stay valid across restarts and other workers' renames?
+- [Moving folders without making a loop](folder-moves.md). How are two crossed renames kept apart without a global lock?
+- [Creates through FUSE](creates-through-fuse.md). Why did a mount create files at a tenth of the Go client's rate?
+- [Whole calls](whole-calls.md). How does a call stay atomic when FUSE splits it into requests?
+- [Changes at an old end of a file](old-ends.md). What if the kernel appends or truncates by a size that is out of date?
+- [Who checks permissions](permissions.md). Why can the servers not take the kernel's word?
+- [File locks: fencing, breaking and closing](locks.md). What stops a worker that has lost its lock from changing the file?
+- [A mount that outlives its process](keeper.md). How do open files survive a crash or an upgrade of the mount?
+- [systemd as the last holder of a mount](systemd-store.md). What if both of a mount's processes are killed?
+- [Keeping jobs off the bare folder](bare-folder.md). What stops frames from reaching the worker's own disk?
+- [Settings for Samba and Ganesha](gateways.md). How do SMB and NFS servers on a mount avoid serving stale files?
+- [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md). How are modes narrowed so that nobody gains a right?
+- [Importing and exporting a tree](import.md). How can 2 billion entries move in, when `rsync` would take 290 days?
 
 ## Tests and tools
 
-- [One queue for all tests](test-queue.md)
-- [The simulator](simulator.md)
-- [Replaying a seed](replaying-a-seed.md)
-- [How `shoal check` judges a history](check.md)
-- [Controlling a local cluster's processes](local-cluster.md)
-- [The record of slow calls](slow-calls.md)
+- [One queue for all tests](test-queue.md). Why is `go test ./...` not enough?
+- [The simulator](simulator.md). How is the real code run through faults under virtual time?
+- [Replaying a seed](replaying-a-seed.md). How is one interleaving of goroutines run twice?
+- [Sweeps of new seeds before 0.4.0](seed-sweeps.md). Which seeds failed, and was the system or the simulator wrong?
+- [An outside check of the promises of 0.4.0](promise-check-of-0.4.0.md). Which promises held in a record of real clients under faults?
+- [How `shoal check` judges a history](check.md). How are a few hundred thousand calls checked for linearizability?
+- [Controlling a local cluster's processes](local-cluster.md). How are 60 local nodes found, paused and cut off without root?
+- [The record of slow calls](slow-calls.md). How do we learn what a slow call waited for?
 
-## Measurements of earlier releases
+## Measurements of the releases
 
+- [What the checks gave on release 0.4.0](results-of-0.4.0.md)
+- [What the regression cases gave on release 0.4.0](regression-cases-of-0.4.0.md)
 - [What the checks gave on release 0.3.0](results-of-0.3.0.md)
 - [What the checks gave on earlier releases](earlier-results.md)
-- [Figures of releases 0.1.0 and 0.2.0](figures-of-earlier-releases.md)
+- [Figures of release 0.4.0](figures-of-0.4.0.md)
+- [Figures of releases 0.1.0 to 0.3.0](figures-of-earlier-releases.md)
 
 ## Leads that nobody has followed
 
@@ -146,3 +154,25 @@ A file describes the code as it was then, and may use names that have since chan
 - [Leads and exceptions of names and permissions](leads-names.md)
 - [Leads in the operator's tools](leads-operator.md)
 - [Leads in planning, the journal and the simulator](leads-planning.md)
+
+## Bugs
+
+[`bugs/`](bugs/) has a file for each bug, with how it showed, its cause and its fix. [The known issues](../docs/reference/known-issues.md) list those that are open. The letter of an id gives the bug's area.
+
+| Letter | Area |
+| --- | --- |
+| A | Appends, and the size that the kernel has for a file |
+| B | Outages and throttling of the bucket |
+| C | The Go client |
+| E | Membership: joins, drains, stops and the planner |
+| J | The journal and its disks |
+| K | A mount's processes, and calls that outlive them or their callers |
+| L | Locks, and files that are held open |
+| M | Mappings |
+| N | Names and folders |
+| O | Operators' commands, such as salvage, restore and import |
+| P | Projects and policies |
+| S | Permissions and credentials |
+| T | Tiering: flushes, compaction and caches |
+| U | Limits of the kernel and of FUSE |
+| W | Immutable files |

@@ -28,3 +28,8 @@ The first six digits of the id end the client's name, which tells two clones of 
 - A change could have two operations. It was routed by one and carried out by the other, on a shard that did not have the inode.
 
 Reads are still checked only on the client's machine.
+
+## Open ports
+
+`--metrics-listen` and `--debug-listen` ask for no credential, so that an ordinary monitor or profiler can use them. That is why a process opens neither unless it is told to.
+They are two flags so that a site can open the first alone: a profile costs processor time, and shows the process's stacks. No other design was tried.

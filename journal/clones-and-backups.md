@@ -11,7 +11,7 @@ It is born on its source's shard, since a count of users that spanned shards wou
 
 A cloned chunk keeps its source's version, or it would look dirty. But it must not look older than the marks before the clone, or those would keep it. So its `Born` is the clone's position, and its stamp is the later of the two.
 
-Checksums cover the inode's number. The plan had cache nodes verify a cloned piece under its origin's name, and sum it again. We send it through the owner instead, as a layered chunk goes. That changed nothing in the cache, and costs a cold read one more hop.
+Checksums cover the inode's number. The first design had cache nodes verify a cloned piece under its origin's name, and sum it again. We send it through the owner instead, as a layered chunk goes. That changed nothing in the cache, and costs a cold read one more hop.
 
 A clone of a live tree could have taken a snapshot first. That would let any artist pause every shard, and would fail while any node is down. So it goes file by file.
 A file that is dirty again after its flush, such as a running job's log, is kept still by [a private mark](bugs/O90-a-clone-of-a-busy-file-mixes-versions.md) on its shard alone.
@@ -21,7 +21,7 @@ A file that is dirty again after its flush, such as a running job's log, is kept
 | Option | Verdict |
 | --- | --- |
 | Run the walk in the command | It was built first, and is still in 70628ef8. A closed laptop left half a shot under a hidden name, and each file cost a message over the artist's link. |
-| List jobs in the configuration, as the plan had it | It was not built. Any artist could spend epochs, and `rm` would not work while the bucket is down. |
+| List jobs in the configuration, as the first design had it | It was not built. Any artist could spend epochs, and `rm` would not work while the bucket is down. |
 | Let each shard take its own folders apart from a queue, as an adoption tags them | It was not built. It would scale best, but permissions, hard links and the end of the job would each need a protocol. |
 | A row on the shard of the target's folder, whose owner runs the same walk | It was chosen. Handoffs and takeovers carry the job, and the log fences a deposed runner. |
 
@@ -40,12 +40,13 @@ The first draft used a client with leases. Its node's death would then also have
 | Write the snapshot's rows as fresh runs in the target | It was not built. Every backup would send all the metadata again. |
 | Copy each shard's checkpoint, and extract the snapshot at the restore | It was chosen. A second backup sends only the runs that have been written since. It shares its copying with the restore of a stopped bucket. |
 
-The plan had owners copy. That needs the target's keys on every node, and a target that the cluster can delete from is a poor backup. So the bytes pass through the command.
+The first design had owners copy. That needs the target's keys on every node, and a target that the cluster can delete from is a poor backup. So the bytes pass through the command.
 That limits a backup to one machine's link: 2 PB would take 18 days at 10 Gbit/s. Dealing the shards out to several machines is the next step.
 
 An owner keeps its objects for 30 s after each request from the backup. That promise does not move with the shard. If an object vanishes, the backup takes the shard's next checkpoint, of which it has most already. The same failure twice is damage.
 
 A repeat takes a new snapshot and not the killed one, which might be a month old. The packs are mostly the same, so little is sent again.
+It trusts the objects that the target has, since reading them back would cost as much as the first backup. `--verify` reads them, for a target that may have been damaged.
 
 ## Figures
 

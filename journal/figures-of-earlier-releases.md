@@ -1,8 +1,28 @@
-# Figures of releases 0.1.0 and 0.2.0
+# Figures of releases 0.1.0 to 0.3.0
 
 These measurements once stood in the manual. Each names its commit: check that out to repeat it. The warm reads and program starts of 0.1.0 were
 [faster](direct-reads.md#what-it-costs) than those of 0.2.0, and its changes were slower. Its render night deleted its frames, wrote them in larger pieces and opened
-fewer files, which [flattered Shoal](true-benchmark.md). "Across zones" and "With machines that half work" are of 0.2.0, "Tiering" is of both, and the rest is of 0.1.0.
+fewer files, which [flattered Shoal](true-benchmark.md). The first section is of 0.3.0, "Across zones" and "With machines that half work" are of 0.2.0, "Tiering" is of both, and the rest is of 0.1.0.
+
+## Release 0.3.0 beside 0.2.0
+
+Release 0.2.0 and commit `5375fcd` of 0.3.0 ran in turn, three times, on a virtual machine of 32 cores that ran nothing else. Its host made the first run of 0.2.0 wait for 667 processor-seconds, and the others for 32 to 226.
+
+    shoal bench render-night --seed 1
+    go test ./internal/frontend/mount -run '^$' -bench Mount/shoal
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| a task's steady wait, median, s | 0.89, 1.10, 0.94 | 1.70, 2.01, 2.42 |
+| its p99, s | 1.42, 1.72, 1.47 | 2.25, 2.84, 3.43 |
+| p99 while growing, against steady | 1.00, 1.01, 0.94 | 1.05, 1.56, 2.41 |
+| p99 while shrinking | 6.88, 1.04, 1.15 | 1.09, 0.96, 1.29 |
+| `stat` six folders deep, µs | 3, 3, 3 | 42, 40, 42 |
+| a warm read of 10 KB, µs | 38, 32, 33 | 60, 62, 59 |
+| open, read and close, µs | 148, 116, 126 | 244, 226, 228 |
+| a write of 7.5 KB, µs | 1,421, 1,063, 1,099 | 1,215, 1,340, 1,285 |
+
+Every run held its gates at 16 tasks a second. The added wait is nearly all in starting a program, whose failed look-ups each ask the mount. [Names](names.md) says why.
 
 ## Across zones
 

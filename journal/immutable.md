@@ -15,10 +15,10 @@ So tuning could not gain much, and only fewer requests could. The kernel may ans
 
 ## Choices
 
-**A tree is fixed from the top down.** The plan went from the leaves up, so that an immutable folder would imply immutable contents. But a file could then be made behind the walk.
+**A tree is fixed from the top down.** The first design went from the leaves up, so that an immutable folder would imply immutable contents. But a file could then be made behind the walk.
 A folder that is fixed before it is listed cannot gain one. The mount looks at each inode's own fixity, so half a tree is a valid state, and the command can be repeated.
 
-**A kernel trusts only what the bucket has.** The plan had a salvage give a new number to each inode whose immutability it undid. It cannot: the lost records are what said which those were.
+**A kernel trusts only what the bucket has.** The first design had a salvage give a new number to each inode whose immutability it undid. It cannot: the lost records are what said which those were.
 Dropping every kernel's cache after a salvage would miss frozen mounts, and no notification drops absent names that the mount has not recorded.
 So each inode has the position that fixed it, replies say how far the shard is stored, and the mount compares the two. The command waits for the flush.
 A file in a publishing folder is flushed when it is first looked at, so that copying many in does not cause a flush for each.

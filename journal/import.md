@@ -14,7 +14,7 @@ A file of over 1 MiB is made without a name, and a link names it last. `Link.Rep
 | --- | --- |
 | Write under the final name, and set the time last | A repeat would see that the file is unfinished, but a renderer would not. |
 | Write under a private name, and rename | A killed import leaves names behind, and with shares nobody knows whether their maker is dead. An export must do so, since NFS has no `O_TMPFILE`. |
-| An envelope of many changes in one message | It was the plan, and was not built. 256 changes are in flight, so connections and journals already join them into few writes and syncs. In a node's profile, building and staging records took 29%, and an envelope saves none of that. Reading requests took about 4%, and TLS and sockets about 18%, journals included. |
+| An envelope of many changes in one message | It was the first design, and was not built. 256 changes are in flight, so connections and journals already join them into few writes and syncs. In a node's profile, building and staging records took 29%, and an envelope saves none of that. Reading requests took about 4%, and TLS and sockets about 18%, journals included. |
 
 The limit is thus 256 changes for each commit's time, which is 50,000 a second at 5 ms, or else the nodes' processors. Four cores made 13,000 entries a second, so the guess for 32 was 40,000.
 They made 20,000, with about a third of the cores busy, so a change took some 13 ms. Why is not known. The suspects are the one disk that all six journals sync, and that a node builds one client's records on one goroutine.
@@ -31,6 +31,7 @@ A folder on a random shard costs a transaction of two phases. An import knows ea
 
 An empty folder counts as 16 entries, so at most 32 folders that may be busy later share a shard. Files from 4 MiB on go to any shard, or one folder of frames would load only three journals.
 With journal disks held to 50 MiB/s, 40 frames went in at 47 MiB/s on three nodes, as fast as 40 `dd` through a mount, and at 81 of a possible 100 on six. One lone file has only its shard's three journals, and made 38 of 50.
+Six later runs on six nodes, with three cores of a far busier machine, made 62 to 79. Three of them alternated with the code from before the fingerprints, and made 69 to 79 against its 68 to 76.
 
 ## Giving way
 
@@ -77,8 +78,16 @@ To ext4 the warm export took 8.6 s, where `cp -a` and a sync took 4.9 s. It sync
 
 ## What a repeat trusts
 
-Size and modification time miss a file that was rewritten with its time put back. So bytes are compared if the original's change time is later than its copy's, and no other attribute explains that.
+Size and modification time miss a file that was rewritten with its time put back. So bytes are compared unless the copy has the fingerprint of its original's inode number and change time. Asking which of the two changed last was [not enough](bugs/O113-a-touched-copy-hides-new-bytes.md).
 A file is also read only once the clock's tick of its last change is over. Neither command takes leases on what it walks, so a killed one holds up no writer.
+
+## The switches
+
+| Switch | What it gains | Why it is off |
+| --- | --- | --- |
+| `--delete` | A repeat ends with the same tree. | A wrong path would destroy files that are nowhere else. |
+| `--verify` | It finds damage that has moved no change time. | It reads both trees whole, which takes days for 2 PB, where a plain repeat takes hours. |
+| `--trust-modes` | A tree can be read through NFS 4 or SMB. | Those hide POSIX ACLs, so a copy may let in somebody whom the old server kept out. |
 
 ## A fault that it found
 

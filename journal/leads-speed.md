@@ -4,7 +4,7 @@ The authors of each part, all models, left these. None has been followed, and th
 
 ## Resizing and crowds
 
-- At their [peak on separate machines](separate-machines.md#six-nodes-peak), six nodes store 1.4 times what is written, and read more than that from the bucket. Suspects are chunks that are flushed while they are written, and fresh frames that push textures out of the disk caches.
+- At their [peak on separate machines](separate-machines.md#six-nodes-peak), six nodes store 1.4 times what is written. The suspects are chunks that are flushed while they are written.
 - After a large drain, clients spend up to 2.3 s connecting for a cache read. The leavers close all their connections at once, and thousands of packets a second are sent again.
 - With 300 nodes, the node that plans sends 30 MB/s of configurations, and was once taken out of service for slow packets.
 - Render night's shares all go through the shots in the same order, so few shots are busy at a time, and under 4 GB stays unflushed.
@@ -28,6 +28,7 @@ The authors of each part, all models, left these. None has been followed, and th
 - The look at `/proc` is 15% of an ordinary tile. It could go if the version's next MiB were pinned for the reader.
 - A filling journal flushes chunks that are still being written. Such a chunk is stored twice, and crosses a zone whole for a reader who waits. Below `HighPressure` a flush could leave out the last second.
 - A read that a program waits for shares its connection with read-ahead, and so may wait for a quarter of a second or more.
+- `fsclient.TestTilesFetchLittleAndFramesFetchAhead` once counted 8 round trips on an overloaded machine, where it allows 6. It then gave 4 or 5 in each of 144 runs. The cause is unknown.
 - A clean stop saves no list of hot chunks.
 - At a first touch, each small file still takes a message. Immutable metadata needs no lease, but takes one.
 - Immutable frames from the bucket have not been timed, and they read ahead only after 6 MiB.

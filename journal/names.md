@@ -29,7 +29,7 @@ One Python thread on a local cluster, held to 4 cores of a machine with a load a
 So `stat` takes about 30 times as long as it did, which is one request to the mount. The rename waits for what is left of the timeout, 120 ms at most.
 
 ## What all the fixes cost together
-A task of render night waits about twice as long as in 0.2.0, nearly all of it in starting its program. [The manual](../docs/internals/performance.md#release-030-beside-020) has the runs.
+A task of render night waits about twice as long as in 0.2.0, nearly all of it in starting its program. [The figures](figures-of-earlier-releases.md#release-030-beside-020) have the runs.
 
 ## Render night under each design
 An early build, on a quiet machine of 32 cores, gave this for the README's render night, in one run each:

@@ -5,7 +5,7 @@
 A tester, a model, tried 0.3.0 as a studio would. Nothing gave even the tree's size: `df` said that nothing was used, and `du` of 14,800 entries took 3.5 s, which is five days for two billion files.
 Nothing stopped a runaway simulation. A vendor's read-only credential read another show's script. And `df` hung on a worker that was cut off.
 
-A written plan came first. The code departs from it in five places, which are marked below. Its alternatives were weighed on paper, and were not built.
+A design on paper came first, which this page calls the plan. The code departs from it in five places, which are marked below. Its alternatives were weighed on paper, and were not built.
 
 ## Usage
 

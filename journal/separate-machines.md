@@ -10,6 +10,7 @@ and its limited links are a model of ours. On it, shrinking gave 1.35, 1.44 and 
 3. What breaks in 12 -> 300 -> 12 under thousands of clients?
 4. What share of bare TCP do 60 nodes give to reads, with look-ups and frames beside them, and through a drain?
 5. Do the changes that run 2 led to hold through five resizes, and at 300 nodes with a zone lost? That needs twice the machines for Go clients.
+6. At a true 80% of the peak, and with the cache's writes spread out, do sound nodes stay in service through five resizes? What does a shrink with 20 GB unflushed cost, and what do 0.3.0 and the first version give on the same machines? That needs run 3's layout, since run 2's smaller one starved its clients.
 
 ## The machines
 
@@ -73,10 +74,59 @@ So it cannot be compared with run 2, and does not show what any of the changes g
 The ratios under 1 flatter. Between the resizes the same six nodes had a p99 of 21 to 29 s, though those windows lose their longest tasks to the next growing.
 
 The burst was meant to leave 20 GB unflushed: at 60 nodes, 38 machines wrote up to 30 GB at full speed. Only 5.8 GB was left at the shrink, so that case is still not run. The burst took five night nodes out of service,
-and five calls took 10 to 11.2 s, mostly in connecting. We did not trace those. That stretch is scored apart, as a node being down, and gave 1.83.
+and five calls took 10 to 11.2 s, mostly in connecting. The slowest traced calls that name a node all name one machine, whose three nodes had used up its processors. It was sending up to 6,000 packets a second again. That stretch is scored apart, as a node being down, and gave 1.83.
 
 **Sound day nodes were taken out of service seven times,** each for a slow journal, and twice with no resize under way. Their caches were on the journals' disks. The kernel wrote back half a minute of the cache's writes at once, at 400 to 600 MB/s for about 8 s.
 The cache now starts writing back each MiB as it fills. In the closed loop below, each disk took an even 130 to 210 MB/s, and no node was taken out. That was under two minutes, so it does not prove the cure.
+
+## Run 4
+
+This ran ff882ea0 on new machines with run 3's layout. A closed loop of 70 s gave 7.4 tasks a second, while two day nodes were losing up to 3.5 cores each. The run therefore had 6 tasks a second.
+The steady window had 1,499 tasks, with a median of 8.1 s and a p99 of 35.6 s. **Every gate held, and no node was taken out of service.** So spreading out the cache's writes seems to have cured run 3's fault.
+
+| resize | growing | shrinking | longest call, s | Go clients: growing, shrinking | GETs while growing |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.89 | 0.95 | 1.1 | 1.4, 1.6 | 6,000 |
+| 2 | 1.03 | 0.87 | 1.4 | 3.7, 1.6 | 15,000 |
+| 3 | 1.15 | 0.67 | 4.0 | 5.3, 1.3 | 45,000 |
+| 4 | 0.82 | 0.90 | 2.2 | 4.5, 1.5 | 45,000 |
+| 5, with 18 GB unflushed | 1.11 | **2.20** | 1.5 | 3.0, 2.7 | 45,000 |
+| All five, of 1,970 and 1,775 tasks | **1.05** | **1.95** | | 3.9, 2.1 | |
+
+The Go clients' steady p99 was 0.90 s, and their longest call took 5.4 s. The caches were still warming in the steady window, and a day node was losing two cores, so the mounts' ratios flatter somewhat. Between the resizes the p99 was 20 to 23 s, in windows that lose their longest tasks.
+
+**Our way of making the backlog spoiled the fifth shrink.** For 53 s the stores were held to 120 MB/s in all, and the workers wrote 1,000 files of 20 MB, each in a new folder. We made those folders in the tree's root, 20 a second.
+A folder that keeps changing gets no lease on its attributes, and the kernel needs those for each path through it. So every path of every task asked the root's owner. Starting a program took 26 s at the median, where it had taken 1.5, though no call was slow.
+Only 0.9 tasks a second ended, and the others ran into the shrink. That shrink's frames had a p99 of 42.6 s against 31.7, with half as many tasks again as usual. The drain took 33 s, against 12.
+
+On one machine, a failed look-up three folders deep took 39 µs. With 20 `mkdir`s a second in any folder of its path it took 750 to 1,900 µs, zoned. Release 0.3.0 went from 44 to 390 µs, flat, so this is not new.
+The kernel sends the same request for a check of permissions as for `stat`, so the mount cannot answer one from the folder's access lease and not the other. It would have to check all permissions itself, which [S15](bugs/S15-access-misleads-a-squashed-root.md) rules out.
+
+**Loading the hot lists made growing worse.** The first growing had no lists to load, and was the calmest. From the third on, each new node loaded 400 to 500 MB, beginning at the moment when it took its shards and their clients.
+That took the night machines from about 2.3 busy cores to 3, which is all that they give. The loading was probably at its narrowest window already. It now pauses while the routing table keeps changing (9eea6c18).
+
+**That change's gain has not been measured.** We tried twice. In the first try our script started the shares before their tree was set up. In the second, a machine that held a twelfth of the bucket was lost for good before the first resize.
+Calls that needed it waited for minutes, and the mounts saw no wrong answer and no error.
+
+## Earlier releases on run 4's machines
+
+The same load drove their mounts, but at 4 tasks a second and through two resizes. In a closed loop 0.3.0 had done 5.6 tasks a second in its warm-up, then 4.3, and 3.4 once it had taken a node out. The first version's peak was not measured.
+The first version cannot report its phases, and 0.3.0's run lost two load machines. So this table scores all three alike, by the tasks that were due within 60 s of each order to grow or shrink. It leaves out run 4's fifth resize.
+
+| | 45dd56a | d3706c6 | ff882ea0 |
+| --- | --- | --- | --- |
+| Tasks a second | 4 | 4 | 6 |
+| Tasks in each of the three windows | 444 to 477 | 443 to 456 | 1,433 to 1,564 |
+| Steady median and p99, s | 9.3, 49.4 | 6.3, 35.9 | 8.1, 35.6 |
+| p99 against steady, growing | 3.56 | 4.67 | 0.90 |
+| p99 against steady, shrinking | 4.81 | 3.39 | 1.02 |
+| Calls of mounts that took over 10 s | 670 | 343 | 0 |
+| The longest, s | 105 | 71 | 4.0 |
+
+Release 0.3.0 took nodes out of service at least 89 times, and its Go clients' p99 went from 0.8 s to 135 s while it grew.
+
+**One audit of 0.3.0 did not find a frame in its folder's listing.** It reported no failed read of that frame, which was probably among those that it read by name. The tree was deleted before we had seen this, so the cause is unknown.
+No audit of a later commit has shown it, but we cannot name a change that would have fixed it.
 
 ## Six nodes' peak
 
@@ -90,7 +140,7 @@ On the machines of run 3, 200 mounts ran whole tasks back to back beside 3,700 G
 | The longest call, s | 7.0 | 1.4 |
 
 One of 0.3.0's nodes lost half its processors to its host, and nodes were twice taken out of service. So the gain is somewhere from 1.3 to 1.8 times, and the goal was 2.
-A node sent about 185 MB/s and received 165, or 58% of bare TCP. Its tunnel was as busy as it gets, since most packets are small. The nodes also read 213 MB/s from the bucket and stored 248, for about 175 written. We have not traced either.
+A node sent about 185 MB/s and received 165, or 58% of bare TCP. Its tunnel was as busy as it gets, since most packets are small. The nodes also read 213 MB/s from the bucket and stored 248, for about 175 written. Most of that reading is each zone warming its cache, since in [run 4](#run-4) it fell to 43 MB/s within five minutes. We have not traced the storing.
 
 ## The studio's peak
 

@@ -16,12 +16,12 @@ A snapshot has to be one instant across 1,024 logs, must not stall a render, and
 A record must know whether the row that it replaces is from before the newest mark. We weighed three ways, and built only the last.
 
 - **Look for a past row of this mark.** That needs no new field. But a look-up that finds nothing goes through every level, and may wait for the bucket. Every new name would also need a tombstone.
-- **Add a field to inodes, entries and extended attributes.** That was the plan. An entry is also a message, and every tree would pay for it.
+- **Add a field to inodes, entries and extended attributes.** That was the first design. An entry is also a message, and every tree would pay for it.
 - **Write the position after the row's tuple.** Decoders ignore what follows a tuple, so no struct changed. A shard without marks writes none, and zero is rightly older than any later mark.
 
 A chunk needs no stamp, since it has its version. That also lets a flush rewrite a chunk's row without making a past row.
 
-The plan indexed changes by inode. We index each past row instead, so that deletion visits exactly the rows that it may drop.
+The first design indexed changes by inode. We index each past row instead, so that deletion visits exactly the rows that it may drop.
 
 Three reads would have put the bucket on a hot path, and each was avoided:
 
@@ -31,7 +31,7 @@ Three reads would have put the bucket on a hot path, and each was avoided:
 
 ## Flushing the past
 
-The plan was to store a past chunk whole. That fails if its base cannot be read, and a flush must go on even then. It also leaves two rows racing to store one name.
+The first design was to store a past chunk whole. That fails if its base cannot be read, and a flush must go on even then. It also leaves two rows racing to store one name.
 
 So a chunk's dirty versions are flushed oldest first, one in each pack, and the record puts each under every later version that grew from it. A past version can then be a layer like any other.
 A name is stored by exactly one flush, which is why a new piece needs no look-up. The price is one more PUT for each snapshot that caught the same chunk dirty between two flushes.
@@ -41,10 +41,10 @@ A purge now dates its past rows by when the file lost its last name.
 
 ## The cut
 
-The plan had the planner decide whether all shards are served. Asking the nodes with a pause of zero is simpler, works from any node, and opens the connections before the real pause.
+The first design had the planner decide whether all shards are served. Asking the nodes with a pause of zero is simpler, works from any node, and opens the connections before the real pause.
 It also finds a frozen node that is not yet known to be down.
 
-The plan had readers apply the steps of a late transaction in memory. The finishing record now runs them once on the snapshot's rows, and stores the result with the mark.
+The first design had readers apply the steps of a late transaction in memory. The finishing record now runs them once on the snapshot's rows, and stores the result with the mark.
 
 Every path into a snapshot begins with its name, and only the root's owner knows that. A farm that renders from a snapshot would have sent it each step.
 So a client trusts a name for one second, and a deletion waits that out, as does the reuse of a name.

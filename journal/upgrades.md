@@ -38,7 +38,7 @@ and it would leave a gap after a salvage, which can take a shard back to before 
 the level that its owner knows of, and an extra record is written only while an upgrade waits for it. A new tree offers
 level 4 from its first epoch, since no node can own a shard of it without having read that.
 
-**Remembering a peer's version.** The plan was to remember it for the peer's boot. But a connection is made to an address,
+**Remembering a peer's version.** The first design was to remember it for the peer's boot. But a connection is made to an address,
 and the boot is known only after the greeting. A wrong memory would also keep two new nodes on version 3, which finalizing
 then cuts. So nothing is remembered. A new caller pays a second handshake for each connection to an old node, and a tunnel
 through two old nodes takes three dials. Workers are upgraded last, so it is the nodes that pay, a few times each.
@@ -46,7 +46,7 @@ The old nodes log each first attempt as a refusal, and nothing can be done about
 
 **Shutting out the old release.** A delta of the configuration has no version, and it carries the ETag. An old node that wakes
 could take a finalized one from a peer, and store it again as version 3. So a node that knows of level 4 closes its
-connections with old nodes and takes no more, before it installs the configuration. Three details were not in the plan:
+connections with old nodes and takes no more, before it installs the configuration. Three details were not in the first design:
 
 - Refusing by the caller's role would break an old mount that was given an operator's credential. So commands are refused
   by the method's role, and nodes by the boot that only a node names in its greeting.

@@ -24,7 +24,7 @@ var (
 	ganeshaSettings string
 )
 
-// The manual gives the options for NFS. Without those for SMB, Linux 6.12 holds writes back even if it has no lease.
+// The manual gives these options, and the reasons for them.
 const nfsOptions, smbOptions = "vers=4.1,noac,lookupcache=none", "actimeo=0,cache=none"
 
 const password = "lantern"

@@ -92,6 +92,8 @@ must run them with "shoal node run --spot". Otherwise it is "false".`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.Policy.Min, "min", 6, "the fewest nodes")
 	flags.IntVar(&o.Policy.Max, "max", 0, "the most nodes")
+	// --spot lets the night run on machines that may all vanish at once. It is off because those take no share of the changes.
+	// Turn it on if the --min nodes can carry the night's writes. See journal/spot-nodes.md.
 	flags.BoolVar(&spot, "spot", false, "make the nodes beyond --min spot nodes")
 	flags.Func("schedule", "a `period` with at least so many nodes, in local time, such as \"mon-fri 19:00-07:00=30\"; may be repeated", func(text string) error {
 		period, err := autoscale.ParsePeriod(text)

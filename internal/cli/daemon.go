@@ -72,6 +72,8 @@ type daemon struct {
 func (d *daemon) addFlags(cmd *cobra.Command) {
 	d.logging.addFlags(cmd)
 	flags := cmd.Flags()
+	// These let a monitor or a profiler see the process. They are off because their ports ask for no credential. Turn the first on
+	// for every node on a trusted network, and the second only to take a profile. See "Open ports" in journal/client-identity.md.
 	flags.StringVar(&d.metricsListen, metricsFlag, "", "serve /metrics and /healthz at `host:port`, to anyone who can reach it")
 	flags.StringVar(&d.debugListen, debugFlag, "", "serve Go profiles at `host:port`/debug/pprof/, to anyone who can reach it")
 	flags.StringVar(&d.tetherPath, "tether", "", "the `file` through which a local cluster controls this process")

@@ -57,7 +57,8 @@ func rootCommand() *cobra.Command {
 		`  shoal dev up --dir /tmp/demo --detach
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
-		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(), warmCommand(), backupCommand(), immutableCommand(), restoreCommand(), salvageCommand(), importCommand(), exportCommand(),
+		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(),
+		warmCommand(), backupCommand(), immutableCommand(), restoreCommand(), salvageCommand(), importCommand(), exportCommand(),
 		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
 		snapshotCommand(), cloneCommand(), rmCommand(),
 		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())

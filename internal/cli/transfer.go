@@ -46,6 +46,8 @@ If the tree does not allow ACLs, modes are narrowed so that nobody gains a right
   shoal import /old/reef /shows/reef --list changed.txt --delete --verify --dir /tmp/demo`,
 		Args: takes("FOLDER PATH"),
 	})
+	// This lets a tree be read through NFS 4 or SMB. It is off, since a copy may then let in somebody whom a hidden ACL kept out.
+	// Turn it on if the modes say everything. See "The switches" in journal/import.md.
 	cmd.Flags().BoolVar(&c.job.TrustModes, "trust-modes", false, "accept a source that does not show POSIX ACLs, such as NFS 4, and go by its modes alone")
 	return cmd
 }
@@ -81,7 +83,11 @@ func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
 	cmd.RunE = c.execute
 	c.target.addNodeFlags(cmd, "a client")
 	flags := cmd.Flags()
+	// With this a repeat ends with the same tree. It is off, since a wrong path would destroy files that are nowhere else.
+	// Turn it on for the later passes of a move. See "The switches" in journal/import.md.
 	flags.BoolVar(&c.job.Delete, "delete", false, "remove from the copy what the source lacks")
+	// This finds damage that has moved no change time. It is off, since it reads both trees whole.
+	// Turn it on for one pass before the source is given up. See "The switches" in journal/import.md.
 	flags.BoolVar(&c.job.Verify, "verify", false, "also read every file back, compare its bytes, and copy it again if they differ")
 	flags.BoolVar(&c.job.DryRun, "dry-run", false, "change nothing, and print what would be changed; with --verify, fail if anything would")
 	flags.BoolVarP(&c.verbose, "verbose", "v", false, "print each change")

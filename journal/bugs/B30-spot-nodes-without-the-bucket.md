@@ -12,6 +12,6 @@ Half of that is the steady node's own wait for the chunk's holder in its zone.
 **Passed over.** Sending all further tries to steady nodes. When the bucket is slow for everybody, that would give the few steady nodes twice as many of the others' fetches.
 
 **What remains.** Each cold chunk waits that long until the spot nodes are mended or drained. `shoal status` names them, but they stay in service.
-By the code, the same can happen if most steady nodes of every zone get only SlowDown. That was not tried.
+The same happens if most steady nodes get only SlowDown, which is [B32](B32-most-nodes-get-only-slowdown.md).
 
 **Test.** `cache.TestColdReadsGoOnWhileOnlySteadyNodesGetAnythingFromTheBucket`, seen to fail without the fix.

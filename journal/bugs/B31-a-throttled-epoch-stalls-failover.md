@@ -1,6 +1,6 @@
 # B31: failover waits while flushes crowd its epoch out
 
-Found on real processes by a tester, a model. **It is open.**
+Found on real processes by a tester, a model. **It is eased, but still open.**
 
 ## How it shows
 
@@ -12,15 +12,32 @@ Three planners had tried to store the epoch 11 times by then. In a second run th
 A takeover needs an epoch, or else the owner's consent to its [dormant successor](../dormant-successors.md). The epoch's PUT has no priority over the nodes' flushes.
 An owner consents once its pulses have been throttled for 5 s on end, so one lucky pulse withholds the consent while the epoch may still be unlucky. That part was read from the code; the logs show only that no successor woke.
 
-## What might fix it
+## What was tried
 
-Neither was built.
+In virtual time, six nodes with 64 shards flushed every 2 s to a store that answered in 50 to 200 ms. A node was killed after 4 to 23 s of a shared limit on PUTs.
+Each cell has how many of 40 runs held a write for over 10 s, and the longest wait.
 
-| Option | The difficulty |
-| --- | --- |
-| Consent whenever most of a node's PUTs are throttled | An owner that has consented cannot vouch alone, so two faults would cost more for as long as the throttling lasts |
-| Hold flushes back while a node is silent and no epoch has said so | The hold needs a bound, since an epoch that cannot be stored would then fill the journals |
+| Option | 2 PUTs a second | 1 | 0.5 |
+| --- | --- | --- | --- |
+| Before | 2, 10.5 s | 3, 12.5 s | 15, 30.8 s |
+| An owner also consents for 15 s after one of its PUTs was throttled five times | 1, 11.1 s | 0, 9.6 s | 14, 32.2 s |
+| **A takeover's PUT is repeated 20 ms after a SlowDown, up to 32 times** | 0, 5.7 s | 0, 5.4 s | 3, 16.9 s |
+| Both | 0, 5.7 s | 0, 5.3 s | 0, 9.8 s |
+
+We expected the consent to be the cure. But a PUT takes many seconds to be throttled five times, and an idle owner sends none.
+The planner was simply too polite: it read the configuration back and paused after each refusal, and gave up after four. Under a shared limit, a sender's share of the PUTs is its share of the tries.
+Repeating the conditional PUT is safe for the same reason as before, since any other outcome is still read back.
+
+Only the repeats were kept. The consent (d3bb8ce2) helps beside them only below one PUT a second. It would also be given whenever one shard's prefix is throttled, and an owner that has consented cannot vouch alone.
+Holding flushes back while a node is silent was not built. The hold needs a bound, since an epoch that cannot be stored would then fill the journals.
+
+The tester's case then ran five times on real processes, at one PUT a second. The longest changes took 2.9, 3.8, 3.0, 5.8 and 3.0 s.
+
+## What remains
+
+Luck still decides. The wait grows with the number of nodes that flush, and with a tighter limit.
 
 ## Tests
 
-`simulation.TestFailoverDoesNotWaitForAThrottledEpoch` is expected to fail. It leaves luck out, by throttling only the configuration.
+`simulation.TestATakeoversEpochOutbidsOtherPuts` fails without the repeats.
+`TestFailoverDoesNotWaitForAThrottledEpoch` is expected to fail. It leaves luck out, by throttling every PUT of the configuration and nothing else.

@@ -12,5 +12,9 @@
 
 **Cost.** None.
 
-**Still open.** The watermarks name only the latest segment. So the time is as early as before if the disaster falls between the new owner's first watermark and the epoch that closes the old segment. Both follow from the same report, so that is a moment, unless the bucket refuses the epoch.
-The time is still true. A fix would keep the segment before in the watermarks too, which changes a stored format, and was not built. `fsck.TestTheBoundIsCloseThoughATakeoverHadJustBegunToServe` is expected to fail, and gives a time that is 20 s early.
+**A second case.** The watermarks named only the latest segment. So the time was as early as before if the disaster fell between the new owner's first watermark and the epoch that closes the old segment.
+They now keep each segment's last commit until the configuration has closed it. `fsck.TestTheBoundIsCloseThoughATakeoverHadJustBegunToServe` gave a time that was 20 s early without that.
+
+**Seeds that look like it.** About one in 500 with snapshots is like seed 4,000,175. It fails with a time that is 11 s before the oldest lost change that the simulator knows of. The time is true, and is right to within a watermark.
+A trace of the shard's records showed why. Just after the first salvage, a client reported its lost writes, and the shard marked that file short. The shard then had no other change for 11 s, and the second disaster lost the mark.
+The mark changes an inode, so the time comes before it, but the simulator counts only its own calls. Its limit was left as it is, since an excuse could also hide missing watermarks.

@@ -7,14 +7,18 @@ After the salvage the name stood for the first, empty file, and the client's ren
 
 **Cause.** The salvage kept the old owner's uncertain records, and allowed for them only in the time that it gave. Any takeover that is lost without a trace can do the same, but until there were dormant successors that needed both losses within about a second of it.
 
-**Fix.** The salvage gives up the uncertain records, if no replica of the takeover is left, and it knows to within seconds how far the segment was committed. An owner that has consented to its successor notes that in a mark every 5 s, since the bucket takes no watermarks then.
-The first try only noted their positions as lost, so that a rename which relied on one would be refused. That missed this seed, whose rename named another inode.
-The second gave them up after any takeover that had lost two replicas. Seed 9,000,080 showed that a planner may declare one onto nodes that have just died, so that cost an acknowledged write for nothing.
+**Fix.** If a takeover may have started without leaving a trace, the salvage gives up the records that it does not know to be committed. A replica that still runs knows that to within a message.
+For one that has restarted, the watermarks tell, which took the second fix of [J25](J25-a-salvages-time-is-far-too-early.md). An owner that has consented to its successor notes it in a mark every 5 s, since the bucket takes no watermarks then.
 
-**Test.** `fsck.TestASalvageGivesNoLostFilesNumberToAnother`, which also fails without the rule.
+| Option | What came of it |
+| --- | --- |
+| Keep the records, and note their positions as lost | It missed this seed, whose rename named another inode. |
+| Give them up only if no replica of the takeover is left, and the commit is known to within seconds | It came from seed 9,000,080, in which a takeover was declared onto nodes that had just died, so that an acknowledged write was given up for nothing. A tester, a model, staged both exceptions, and in each a lost file's number stood for another file. |
+| Give the uncertain files new numbers | It was not built. A name would still stand for the empty file, and a chunk's version for other bytes in a cache. |
+| Let a takeover take no change until all three replicas or the bucket know of its start | It was not built. It would slow failovers within the promises, for the sake of a loss beyond them. |
+| Always give them up | It was chosen. If a replica is left that never heard of the start, the disks look just as if there had been none, so no rule can both keep the records and be right. |
 
-**Cost.** In that case a salvage may give up the last few seconds of acknowledged changes, for which it never vouched.
+**Tests.** `fsck.TestASalvageGivesNoLostFilesNumberToAnother`, which also fails without the rule. `TestNoNumberIsReusedThoughATakeoverHadJustBegunToServe` and `TestNoNumberIsReusedThoughAReplicaMissedTheTakeover` are the two exceptions.
 
-**Still open.** In the case of [J25](J25-a-salvages-time-is-far-too-early.md) the uncertain records reach back to the last checkpoint, so they are kept, and only their positions are noted as lost. So they are if a replica of the takeover is left, and never heard of its start.
-A tester, a model, staged both, and in each a lost file's number stood for another file. `fsck.TestNoNumberIsReusedThoughATakeoverHadJustBegunToServe` and `TestNoNumberIsReusedThoughAReplicaMissedTheTakeover` are expected to fail.
-The first needs J25's fix. In the second the disks that are left look just as if the takeover had never started, so giving the records up is the try that cost an acknowledged write. Giving the uncertain files new numbers might mend both, and was not built.
+**Cost.** Two zones must lose their journals between a takeover's declaration and the record of its start. The salvage may then give up the last few seconds of acknowledged changes, for which it never vouched.
+If only one replica is left, that has restarted, and the watermarks lack its segment, it gives up all since the last checkpoint.

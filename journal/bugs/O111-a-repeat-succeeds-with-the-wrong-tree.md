@@ -15,5 +15,5 @@
 | `--delete` also removed a source that was the root of a project's mount, or of a project's credential. A root lacks its folder's name. | Folders with one inode number are also the same if they have one change time. The number alone would mistake another cluster's mount. | `mount.TestATransferThroughAMountNeverDeletesItsOwnSource` |
 | A list that started at the wrong folder still ended with success. | The command fails if neither tree has the first name of any path. So does the repeat of a list that only deletes names at the top, which looks the same. | `transfer.TestAListThatStartsAtAnotherFolderIsRefused` |
 
-**What remains.** Moving a folder changes no time of the files in it. So if it takes the place of another whose files have the same names, sizes and times, only `--verify` finds the difference.
-The same goes for new bytes under an old size and time, if something has since moved the copy's change time. That is [O113](O113-a-touched-copy-hides-new-bytes.md).
+**What remained.** Moving a folder changes no time of the files in it. So if it takes the place of another whose files have the same names, sizes and times, only `--verify` found the difference.
+The same went for new bytes under an old size and time, if something has since moved the copy's change time. The fix of [O113](O113-a-touched-copy-hides-new-bytes.md) closes both, and replaces the first two fixes above.

@@ -159,7 +159,6 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
 		log:   cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
 		facts: Facts{
-			Cluster:    opts.Credential.Cluster(),
 			ReadOnly:   opts.Credential.Identity().Role == creds.ReadOnly,
 			SquashRoot: opts.Credential.Identity().SquashRoot,
 			Root:       opts.Credential.Identity().Root(),
@@ -276,7 +275,6 @@ func (c *Client) begin() (open bool) {
 
 // Facts is what statfs shows, and what the credential allows.
 type Facts struct {
-	Cluster    ident.Cluster
 	ReadOnly   bool      // the credential allows no changes
 	SquashRoot bool      // owners take user and group 0 for nobody
 	Capacity   uint64    // in bytes, all free: nominal, since a bucket has no end

@@ -16,7 +16,6 @@ import (
 type Page struct {
 	Entries []fsop.DirEntry // an entry's Inode is set only if the owner sent it during this call
 	More    bool            // go on after the last entry's cookie
-	Lease   Lease           // under the directory's ListingKey
 }
 
 // listing is a directory's entries from the first on: all of them, unless more is set.
@@ -119,13 +118,13 @@ func (l *listing) entry() *entry[listing] {
 }
 
 // page returns the entries after a cookie, without parting names that share one.
-func (l *listing) page(after fsop.Cookie, held Lease) Page {
+func (l *listing) page(after fsop.Cookie) Page {
 	from, _ := slices.BinarySearch(l.cookies, after+1)
 	to := len(l.cookies)
 	if to-from > fsop.MaxDirPage {
 		to, _ = slices.BinarySearch(l.cookies, l.cookies[from+fsop.MaxDirPage-1]+1)
 	}
-	return Page{Entries: l.entries[from:to:to], More: l.more || to < len(l.entries), Lease: held}
+	return Page{Entries: l.entries[from:to:to], More: l.more || to < len(l.entries)}
 }
 
 // List returns entries with a cookie above after, which is zero at first. With inodes, a page that has to be fetched
@@ -149,7 +148,7 @@ func (c *Client) list(ctx context.Context, dir ident.Ino, after fsop.Cookie, ino
 			l = l.merged()
 			c.meta.listings.putLeased(uint64(dir), held, l.entry())
 		}
-		page := l.page(after, held)
+		page := l.page(after)
 		return page, len(page.Entries) > 0 || !page.More
 	}
 	if page, hit := cached(); hit {
@@ -175,9 +174,8 @@ func (c *Client) fetchPage(ctx context.Context, dir ident.Ino, after fsop.Cookie
 			c.meta.keepInode(line.Inode, granted)
 		}
 	}
-	held := granted.Lease(fsop.ListingKey(dir))
-	c.meta.keepPage(after, reply, held)
-	return Page{Entries: reply.Entries, More: reply.More, Lease: held}, nil
+	c.meta.keepPage(after, reply, granted.Lease(fsop.ListingKey(dir)))
+	return Page{Entries: reply.Entries, More: reply.More}, nil
 }
 
 // keepPage starts a listing with a page, or extends the one that the page continues.

@@ -44,6 +44,9 @@ func (b *brakes) isShared(id fusedev.NodeID) bool {
 	return use.node.Load() == uint64(id) && clock.System{}.Now().Sub(clock.Instant(use.at.Load())) < sharedFor
 }
 
+// slowingOf is a variable so that a test can lengthen a delay.
+var slowingOf = func(fs *fileSystem, r *request, bytes int) time.Duration { return fs.client.Slowing(r.Uid, bytes) }
+
 // apply counts a request that moves some bytes, and delays it as far as that holds up nobody else.
 func (b *brakes) apply(fs *fileSystem, r *request, bytes int, mayWait bool) {
 	if !fs.client.IsSlowed(r.Uid) {
@@ -53,7 +56,7 @@ func (b *brakes) apply(fs *fileSystem, r *request, bytes int, mayWait bool) {
 		b.followThread(fs, r)
 		return
 	}
-	delay := fs.client.Slowing(r.Uid, bytes)
+	delay := slowingOf(fs, r, bytes)
 	switch r.Op() {
 	case fusedev.Read:
 		if h := fs.handle(handleID(r)); mayWait {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 )
 
 // slow returns once the mount holds a user to 2 calls and 1 MiB a second. No other test may have that user.
@@ -59,20 +61,17 @@ func TestASlowedUserIsSlowedWithinAnImmutableFile(t *testing.T) {
 
 func TestASlowedUserHoldsUpNobodyInItsFolder(t *testing.T) {
 	needRoot(t)
-	a, _ := twoMounts(t)
+	_, a := twoMounts(t, mount.RuleShortSlowing)
 	must(t, os.Chmod(a.path("."), 0o777))
 	a.slow(20073)
 	made := make(chan error, 1)
 	go func() { made <- as(20073, 20073, nil, func() error { return mkdirsIn(a, 6) }) }()
-	var longest time.Duration
 	for i := 0; len(made) == 0; i++ {
 		began := time.Now()
 		a.wantAbsent(fmt.Sprint("absent", i))
-		longest = max(longest, time.Since(began))
+		wantEqual(t, "whether another user's look-up waited out a delay", time.Since(began) > mount.LongSlowing/2, false)
 	}
-	if must(t, <-made); longest > 300*time.Millisecond {
-		t.Errorf("another user's look-up took %v", longest)
-	}
+	must(t, <-made)
 }
 
 func mkdirsIn(f folder, count int) (err error) {

@@ -85,7 +85,7 @@ func TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll(t *testing.T) {
 // withShardMissing flushes a frame, and then loses every journal, the watermarks and the objects of the frame's shard.
 // Most of the other shards are unused.
 func withShardMissing(t *testing.T, test func(w *world, shots ident.Ino, putBack func())) {
-	simulate(t, simcluster.Options{Seed: 105, Shards: 16}, func(w *world) {
+	simulateAlone(t, simcluster.Options{Seed: 105, Shards: 16}, func(w *world) {
 		shots := w.apart(1)[0]
 		w.put(shots, "frame", 1000)
 		w.must(w.Admin().Flush(w.ctx, nil))

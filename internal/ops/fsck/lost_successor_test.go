@@ -15,7 +15,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -116,7 +115,6 @@ func (w *world) awaitTakeover(before *config.Config) {
 
 // The watermarks name the new segment, so nothing says how far the old one was committed.
 func TestNoNumberIsReusedThoughATakeoverHadJustBegunToServe(t *testing.T) {
-	knownbug.Open(t, "J26", "stands for another file")
 	simulate(t, simcluster.Options{Seed: 30, Nodes: 6, Shards: 1}, func(w *world) {
 		c := w.config()
 		owner := c.NodeByBoot(c.Shards[0].Newest().Owner).Name
@@ -134,7 +132,6 @@ func TestNoNumberIsReusedThoughATakeoverHadJustBegunToServe(t *testing.T) {
 
 // One replica of the takeover dies before it hears of the start, and its disk is left.
 func TestNoNumberIsReusedThoughAReplicaMissedTheTakeover(t *testing.T) {
-	knownbug.Open(t, "J26", "stands for another file")
 	simulate(t, simcluster.Options{Seed: 30, Nodes: 6, Shards: 1}, func(w *world) {
 		c := w.config()
 		old := c.NodeByBoot(c.Shards[0].Newest().Owner)

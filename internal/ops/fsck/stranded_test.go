@@ -18,7 +18,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -93,21 +92,23 @@ func TestAnOwnerThatOutlivesPartOfItsLogLosesOnlyThoseBytes(t *testing.T) {
 
 // The old owner alone is left, and has forgotten what was committed. The takeover may have started without a trace.
 func TestTheBoundIsCloseThoughATakeoverHadJustBeenDeclared(t *testing.T) {
-	loseATakeover(t, func(*world) {})
+	loseATakeover(t, func(_ *world, cut time.Time) time.Time { return cut })
 }
 
 // The watermarks name the new segment, and the configuration has not closed the old one.
 func TestTheBoundIsCloseThoughATakeoverHadJustBegunToServe(t *testing.T) {
-	knownbug.Open(t, "J25", "before the cut")
-	loseATakeover(t, func(w *world) {
+	loseATakeover(t, func(w *world, _ time.Time) time.Time {
 		w.Bucket.SetOptions(bucket.MemoryOptions{LockedPrefix: config.Key})
+		w.put(ident.Root, "lost", 1000)
+		firstLost := time.Now()
 		time.Sleep(10 * time.Second)
 		w.Kill(simcluster.AllNodes)
 		w.Bucket.SetOptions(bucket.MemoryOptions{})
+		return firstLost
 	})
 }
 
-func loseATakeover(t *testing.T, onceDeclared func(*world)) {
+func loseATakeover(t *testing.T, onceDeclared func(_ *world, cut time.Time) (latestBound time.Time)) {
 	simulate(t, simcluster.Options{Seed: 30, Nodes: 4, Shards: 1}, func(w *world) {
 		c := w.config()
 		before := c.Shards[0].Newest()
@@ -118,7 +119,7 @@ func loseATakeover(t *testing.T, onceDeclared func(*world)) {
 		for w.Cut(simcluster.Target(owner)); w.config().Shards[0].Newest().Epoch == before.Epoch; {
 			time.Sleep(10 * time.Millisecond)
 		}
-		onceDeclared(w)
+		latest := onceDeclared(w, cut)
 		w.Kill(simcluster.AllNodes)
 		w.Heal(simcluster.Target(owner))
 		others := slices.DeleteFunc(w.Names(simcluster.AllNodes), func(name ident.NodeName) bool { return name == owner })
@@ -132,7 +133,7 @@ func loseATakeover(t *testing.T, onceDeclared func(*world)) {
 		time.Sleep(5 * time.Second) // for the node to read the configuration
 
 		plan := w.plan(salvage.Options{Client: w.Admin().Client})
-		if early := cut.Sub(plan.KeptBefore()); early < 0 || early > 5*time.Second {
+		if early := cut.Sub(plan.KeptBefore()); plan.KeptBefore().After(latest) || early > 5*time.Second {
 			w.Errorf("the bound is %v before the cut", early)
 		}
 		w.must(plan.Apply(w.ctx))

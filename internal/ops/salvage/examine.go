@@ -85,8 +85,8 @@ func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, dama
 	}
 	s.view, s.last = namespace.View{Map: s.store.Waiting(ctx)}, s.start.Through
 	// An uncertain record may make a file under a number by which a client knows another.
-	end, recent := s.certainEnd()
-	if !recent || !s.remains.Vanished || !RuleDropUncertain.Kept() {
+	end := s.certainEnd()
+	if !RuleDropUncertain.Kept() {
 		end = math.MaxUint64
 	}
 	for {
@@ -325,13 +325,14 @@ func (s *state) dirtyChunks() (all []namespace.DirtyChunk, _ error) {
 // certainThrough returns the position up to which the records that are kept are surely those that clients were told of. A
 // takeover that has left no trace may have given the later positions to other changes.
 func (s *state) certainThrough() ident.Pos {
-	end, _ := s.certainEnd()
-	return min(s.last, max(s.start.Through, end))
+	return min(s.last, max(s.start.Through, s.certainEnd()))
 }
 
-func (s *state) certainEnd() (_ ident.Pos, recent bool) {
-	known := s.series.Committed
-	return s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos)
+func (s *state) certainEnd() (end ident.Pos) {
+	for _, known := range s.series.Commits() {
+		end = max(end, s.remains.CertainGiven(known.Epoch, known.Owner, known.Pos))
+	}
+	return end
 }
 
 // wholeThrough returns the position up to which every change is kept.

@@ -66,12 +66,7 @@ func (p *Plan) findPublishedElsewhere(ctx context.Context) {
 			continue
 		}
 		group.Go(func() error {
-			s, err := p.load(ctx, id, 0, nil)
-			if err != nil {
-				return err
-			}
-			defer s.store.Close()
-			notes, err := s.lineage()
+			notes, err := readShard(ctx, p, id, (*state).lineage)
 			mu.Lock()
 			defer mu.Unlock()
 			p.publishedElsewhere = append(p.publishedElsewhere, notes)

@@ -187,6 +187,10 @@ func (f *clusterFile) check(ctx context.Context) error {
 
 func (f *clusterFile) close() { f.file.Close() }
 
+func (*cluster) vouches(copied, original *node) bool {
+	return copied.Original == original.fingerprint()
+}
+
 func (c *cluster) create(ctx context.Context, at place, op fsop.Create, data []byte) (*node, error) {
 	if op.Dir = at.dir.Ino; !op.Unnamed {
 		op.Name = at.name
@@ -279,7 +283,10 @@ func (c *cluster) write(ctx context.Context, file *fsclient.File, data []byte, o
 
 // settingAll returns the change that gives any inode of the same type a node's attributes.
 func settingAll(want *node) fsop.SetAttr {
-	set := fsop.SetAttr{UID: &want.UID, GID: &want.GID, Atime: &want.Atime, Mtime: &want.Mtime, Xattrs: &fsop.XattrSet{All: want.xattrsWithACLs()}}
+	set := fsop.SetAttr{
+		UID: &want.UID, GID: &want.GID, Atime: &want.Atime, Mtime: &want.Mtime, Xattrs: &fsop.XattrSet{All: want.xattrsWithACLs()},
+		Original: want.fingerprint(),
+	}
 	if want.Type() != syscall.S_IFLNK {
 		set.Mode = &want.Mode
 	}
@@ -297,7 +304,7 @@ func (c *cluster) link(ctx context.Context, at place, file *node) error {
 
 // restate is one change. It leaves rights that are right out of that, and so out of the audit log.
 func (c *cluster) restate(ctx context.Context, have, want *node) error {
-	set := fsop.SetAttr{Mtime: &want.Mtime}
+	set := fsop.SetAttr{Mtime: &want.Mtime, Original: want.fingerprint()}
 	if have.Mode != want.Mode || !have.hasOwnersOf(want) || !have.hasXattrsOf(want) {
 		set = settingAll(want)
 	}

@@ -74,11 +74,12 @@ func (e *entry) seemsCopied() bool {
 	return e.old != nil && e.old.looksLike(e.from) && e.old.Nlink <= e.from.Nlink
 }
 
-// doubts reports whether the bytes of a file that seems copied must be compared. They must if the original has changed since its
-// copy last did: whatever else shows, a program may also have written it and put its time back.
-func (j *Job) doubts(e *entry) bool {
-	return e.from.hasBytes() && (j.Verify || e.rivalled || e.from.Ctime > e.old.Ctime)
-}
+// doubts reports whether the bytes of a file that seems copied must be compared.
+func (j *Job) doubts(e *entry) bool { return j.Verify && e.from.hasBytes() || j.unvouched(e) }
+
+// unvouched reports whether the old file may be the copy of other bytes. A program may have written the original and put its time
+// back, or a similar file may have taken its place.
+func (j *Job) unvouched(e *entry) bool { return e.from.hasBytes() && !j.target.vouches(e.old, e.from) }
 
 func (n *node) hasBytes() bool { return n.Type() == syscall.S_IFREG && n.Size > 0 }
 
@@ -113,8 +114,8 @@ func (j *Job) keep(ctx context.Context, e *entry) error {
 		}
 	}
 	if e.old.hasAttrsOf(e.want) {
-		if e.from.hasBytes() && e.from.Ctime > e.old.Ctime {
-			_ = j.target.restate(ctx, e.old, e.want) // That only moves its ctime, which spares the next job the comparison.
+		if j.unvouched(e) {
+			_ = j.target.restate(ctx, e.old, e.want) // That only marks it, which spares the next job the comparison.
 		}
 		return nil
 	}

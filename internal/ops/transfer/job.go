@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -280,6 +281,9 @@ func (j *Job) wanted(from *node) *node {
 func (j *Job) count(ctx context.Context, from, want *node) {
 	if j.Counts.Checked.Add(1); !want.hasOwnersOf(from) {
 		j.Counts.Disowned.Add(1)
+	}
+	if _, importing := j.source.(*local); importing && (from.Mtime == math.MinInt64 || from.Mtime == math.MaxInt64) {
+		j.fail(ctx, from, errors.New("its modification time is outside the years 1678 to 2262, so its copy has another: give it a new one with touch"))
 	}
 	if len(want.xattrs) < len(from.xattrs) {
 		j.fail(ctx, from, fmt.Errorf("its extended attributes take over %d KiB, so its copy lacks them", fsop.MaxXattrBytes>>10))

@@ -113,7 +113,6 @@ func (j *Job) copyLinked(ctx context.Context, all names) {
 		mayStay := j.links.judge(left)
 		at := max(slices.IndexFunc(left, mayStay), 0)
 		first := left[at]
-		first.rivalled = first.old != nil && slices.ContainsFunc(left, func(e *entry) bool { return e.old != nil && e.old.id() != first.old.id() })
 		if left = slices.Delete(left, at, at+1); j.copy(ctx, first, func() bool { return mayStay(first) }) {
 			together(left, func(e *entry) { e.err = j.link(ctx, e, first.old) })
 			left = slices.DeleteFunc(left, func(e *entry) bool { return !j.mustStayApart(ctx, e, first) })

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -156,8 +157,22 @@ func (l *local) restate(_ context.Context, have, want *node) error {
 		if err = setRights(pathOf(fd), &now, want); err != nil && !errors.Is(err, errLacksXattr) {
 			return err
 		}
-		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), unix.NsecToTimespec(int64(want.Mtime))}), err)
+		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{markedAtime(want), unix.NsecToTimespec(int64(want.Mtime))}), err)
 	})
+}
+
+// markedAtime is the access time of a local copy, whose nanoseconds hold its original's fingerprint. That is the only room that
+// comparisons of trees pass over. If a reader or a coarse file system wipes it out, the next job only compares the bytes.
+func markedAtime(original *node) unix.Timespec {
+	at := unix.NsecToTimespec(int64(original.Atime))
+	if original.hasBytes() {
+		at.Nsec = 1 + int64(original.fingerprint()%uint64(time.Second-1))
+	}
+	return at
+}
+
+func (*local) vouches(copied, original *node) bool {
+	return unix.NsecToTimespec(int64(copied.Atime)) == markedAtime(original)
 }
 
 // errLacksXattr means that all else has been done.

@@ -13,7 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -143,18 +142,64 @@ func TestAListThatStartsAtAnotherFolderIsRefused(t *testing.T) {
 	})
 }
 
-// Both trees are local, since the simulated cluster's clock is far ahead of the source's.
 func TestATouchedCopyDoesNotHideNewBytes(t *testing.T) {
-	knownbug.Open(t, "O113", "the copy still has")
 	withStudio(t, withACLs, func(s studio) {
-		for _, change := range []string{"echo one > texture; touch -d @1000 texture; mkdir ../out", "echo two > texture; touch -d @1000 texture ../out/texture"} {
-			s.sh(change)
-			o := newOutcome(plain)
-			s.wantFailures(o, o.CopyCutShort(s.ctx, s.local("old"), s.local("out")), nil)
+		s.sh("echo one > texture; touch -d @1000 texture")
+		s.in(plain)
+		s.sh("echo two > texture; touch -d @1000 texture")
+		const path = "show/texture"
+		s.must(s.worker.Link(path, "link"), s.worker.Remove("link"))
+		s.wantChanges(s.in(plain), "mend texture")
+		s.wantSame()
+
+		s.out(plain) // rsync has read the copy.
+		s.must(s.worker.WriteFile(path, []byte("six\n"), 0), s.worker.Chtimes(path, time.Unix(1000, 0), time.Unix(1000, 0)))
+		s.sh("ln ../out/texture ../link; rm ../link")
+		s.wantChanges(s.out(plain), "mend texture")
+		s.wantChanges(s.in(plain), "mend texture")
+	})
+}
+
+func TestSwappedFoldersOfSimilarFilesAreNoticed(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir a b; echo one > a/texture; echo two > b/texture; touch -d @1000 a/texture b/texture a b .")
+		s.in(plain)
+		s.out(plain)
+		s.must(s.worker.Rename("show/a", "c"), s.worker.Rename("show/b", "show/a"), s.worker.Rename("c", "show/b"))
+		s.wantChanges(s.out(plain), "mend a/texture", "mend b/texture", "update .")
+		s.wantChanges(s.in(plain), "mend a/texture", "mend b/texture", "update .")
+		s.sh("mv a c; mv b a; mv c b")
+		s.wantChanges(s.in(plain), "mend a/texture", "mend b/texture", "update .")
+		s.wantSame()
+	})
+}
+
+func TestARepeatComparesAFileOnceForEachChange(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		wantCompared := func(run func(transfer.Options, ...string) *outcome, bytes ...int64) {
+			t.Helper()
+			for i, want := range bytes {
+				if got := run(plain).Counts.ComparedBytes.Load(); got != want {
+					t.Errorf("run %d has compared %d bytes, and not %d", i+1, got, want)
+				}
+			}
 		}
-		if got := s.sh("cat ../out/texture"); got != "two\n" {
-			t.Errorf("the copy still has %q", got)
+		s.fill()
+		wantCompared(s.in, 0, 0)
+		wantCompared(s.out, 0, 0)
+		s.sh("ln 'one piece' ../link; rm ../link")
+		s.must(s.worker.Link("show/one piece", "link"), s.worker.Remove("link"), s.Admin().Flush(s.ctx, nil))
+		wantCompared(s.in, fsop.MaxIO, 0)
+		wantCompared(s.out, fsop.MaxIO, 0)
+	})
+}
+
+func TestATimeThatTheTreeCannotHoldIsReported(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		if s.sh("echo one > future; touch -d 2300-06-01 future; date -r future +%Y") != "2300\n" {
+			s.Skip("the local file system cannot hold it either")
 		}
+		s.wantChanges(s.in(plain, "future"), "copy future", "update .")
 	})
 }
 

@@ -3,9 +3,12 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -23,12 +26,15 @@ type side interface {
 	expect(ctx context.Context, files []*node)
 	open(ctx context.Context, file *node) (contents, error)
 
+	// vouches reports whether put or restate has marked a file as the copy of just this version of an original.
+	vouches(copied, original *node) bool
+
 	// mkdir makes a folder that only the user may enter. near asks for it to be stored with the one above.
 	mkdir(ctx context.Context, at place, near bool) (*node, error)
 	// put makes anything else. It gets its name only once it is whole and durable. from is nil if there are no bytes.
 	put(ctx context.Context, at place, want *node, from *reader) (*node, error)
 	link(ctx context.Context, at place, file *node) error
-	// restate gives a node the attributes of another.
+	// restate gives a node the attributes of another, whose bytes it must have.
 	restate(ctx context.Context, have, want *node) error
 	remove(ctx context.Context, n *node) error
 }
@@ -88,6 +94,18 @@ type place struct {
 // looksLike reports whether two nodes seem to have the same contents.
 func (n *node) looksLike(other *node) bool {
 	return n.Type() == other.Type() && n.Size == other.Size && n.Mtime == other.Mtime && n.Target == other.Target && n.Rdev == other.Rdev
+}
+
+// fingerprint tells a file from others, and from itself after any change. No program can put a change time back. The device is
+// left out, since each machine numbers those itself. It is zero for just the nodes that have no bytes.
+func (n *node) fingerprint() uint64 {
+	if !n.hasBytes() {
+		return 0
+	}
+	var words [16]byte
+	binary.LittleEndian.PutUint64(words[:], uint64(n.Ino))
+	binary.LittleEndian.PutUint64(words[8:], uint64(n.Ctime))
+	return max(xxh3.Hash(words[:]), 1)
 }
 
 func (n *node) hasOwnersOf(other *node) bool { return n.UID == other.UID && n.GID == other.GID }

@@ -54,7 +54,6 @@ func withStudio(t *testing.T, policy config.PolicyChange, script func(studio)) {
 		t.Skip("it needs root and rsync")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))) // A copy is to be younger than its real original.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		s := studio{T: t, ctx: ctx, dir: t.TempDir()}

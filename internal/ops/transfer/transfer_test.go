@@ -151,9 +151,15 @@ func TestBytesThatChangeUnderTheSameSizeAndTimeAreFound(t *testing.T) {
 			s.must(err, file.Close(), s.worker.Chtimes(path, info.ModTime(), info.ModTime()))
 		}
 		s.wantChanges(s.out(plain), "mend holes", "mend small") // Their ctimes give them away.
-		s.wantChanges(s.in(plain))
-		s.wantChanges(s.in(transfer.Options{Verify: true, DryRun: true}), "mend holes", "mend small")
-		s.wantChanges(s.in(transfer.Options{Verify: true}), "mend holes", "mend small")
+		s.wantChanges(s.in(plain), "mend holes", "mend small")
+		s.out(plain)
+		s.sh(`cd ../out; rot() { touch -r $1 ../times; printf x | dd of=$1 bs=1 seek=$2 conv=notrunc; touch -r ../times $1; }; rot small 1; rot holes 5M`)
+		s.wantChanges(s.out(plain))
+		s.wantChanges(s.out(transfer.Options{Verify: true, DryRun: true}), "mend holes", "mend small")
+		s.wantChanges(s.out(transfer.Options{Verify: true}), "mend holes", "mend small")
+		if compared := s.in(transfer.Options{Verify: true}).Counts.ComparedBytes.Load(); compared == 0 {
+			t.Error("an import that verifies has compared nothing")
+		}
 		s.wantSame()
 	})
 }

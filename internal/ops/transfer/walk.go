@@ -53,8 +53,6 @@ type entry struct {
 	from, old *node
 	want      *node
 	err       error
-	// rivalled is set if another name of the same original has a different old file.
-	rivalled bool
 }
 
 func (e *entry) place() place { return place{e.folder.to, e.name, e.old} }

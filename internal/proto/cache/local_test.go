@@ -205,14 +205,16 @@ func TestWhatWasJustWrittenHasAShareOfAFullCache(t *testing.T) {
 }
 
 func TestACacheOfAnotherReleaseIsDropped(t *testing.T) {
-	dir := t.TempDir()
-	for _, name := range []string{"shoal-0-0000000000000001.data", "shoal-1-0000000000000002.keys", "shoal-9-0000000000000003.records"} {
-		check(t, os.WriteFile(filepath.Join(dir, name), []byte("shoal cache, version 1\n"), 0o600))
-	}
-	l := openLocal(t, LocalOptions{Dir: dir, DiskBytes: 1 << 20})
-	if _, files := folderSize(dir); files != 1 || l.Stats().DiskErrors > 0 {
-		t.Errorf("%d files are left; %+v", files, l.Stats())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		for _, name := range []string{"shoal-0-0000000000000001.data", "shoal-1-0000000000000002.keys", "shoal-9-0000000000000003.records"} {
+			check(t, os.WriteFile(filepath.Join(dir, name), []byte("shoal cache, version 1\n"), 0o600))
+		}
+		l := openLocal(t, LocalOptions{Dir: dir, DiskBytes: 1 << 20})
+		if _, files := folderSize(dir); files != 1 || l.Stats().DiskErrors > 0 {
+			t.Errorf("%d files are left; %+v", files, l.Stats())
+		}
+	})
 }
 
 func TestDiskReadsOnlyTheBlocksAskedFor(t *testing.T) {
@@ -298,24 +300,27 @@ func TestUnwritableDiskRecoversAndForeignFilesStay(t *testing.T) {
 	})
 }
 
+// Under virtual time no read counts as stalled, however busy the machine is.
 func TestLocalUnderConcurrentUse(t *testing.T) {
-	const size = 20_000
-	l := openLocal(t, LocalOptions{MemoryBytes: 200_000, Dir: t.TempDir(), DiskBytes: 1 << 20})
-	var users sync.WaitGroup
-	for seed := range uint64(4) {
-		users.Go(func() {
-			random := rand.New(rand.NewPCG(seed, 0))
-			for range 500 {
-				if n := random.IntN(100); readAll(t, l, n, n+1, size) == 0 {
-					l.put(testName(n), testChunk(n, size))
+	synctest.Test(t, func(t *testing.T) {
+		const size = 20_000
+		l := openLocal(t, LocalOptions{MemoryBytes: 200_000, Dir: t.TempDir(), DiskBytes: 1 << 20})
+		var users sync.WaitGroup
+		for seed := range uint64(4) {
+			users.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 500 {
+					if n := random.IntN(100); readAll(t, l, n, n+1, size) == 0 {
+						l.put(testName(n), testChunk(n, size))
+					}
 				}
-			}
-		})
-	}
-	users.Wait()
-	if errors := l.Stats().DiskErrors; errors > 0 {
-		t.Errorf("%d errors from a sound disk", errors)
-	}
+			})
+		}
+		users.Wait()
+		if errors := l.Stats().DiskErrors; errors > 0 {
+			t.Errorf("%d errors from a sound disk", errors)
+		}
+	})
 }
 
 func TestOnlyChunksThatWouldFitMoveFromDiskToMemory(t *testing.T) {
@@ -373,4 +378,9 @@ func TestAScanPushesNoMetadataOutOfACacheWithoutADisk(t *testing.T) {
 	if string(l.Block(id)) != "block" {
 		t.Error("the block is gone")
 	}
+}
+
+func (l *Local) get(name chunk.Name, first, count int) (chunk.Summed, bool) {
+	blocks, _, found := l.lend(name, first, count)
+	return blocks, found
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
@@ -30,6 +31,9 @@ const (
 	retryPause     = 50 * time.Millisecond
 	// patientTries take about a minute.
 	patientTries = 100
+	// A takeover's PUT is sent up to urgentTries times, urgentPause apart, while the store throttles it.
+	urgentTries = 32
+	urgentPause = 20 * time.Millisecond
 )
 
 // writesKept is how many epochs may pass before a writer can no longer tell whether its PUT landed.
@@ -214,6 +218,10 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 		if putErr == nil {
 			return Stored{Config: next, ETag: etag}, nil
 		}
+		// Under one limit for the whole bucket, each sender's share of the PUTs is its share of the tries.
+		if errors.Is(putErr, bucket.ErrThrottled) && try < urgentTries && next.declaresTakeover() && clock.Sleep(ctx, urgentPause) == nil {
+			continue
+		}
 		seen, err := s.Load(ctx)
 		switch {
 		case only == bucket.IfAbsent && (errors.Is(err, ErrUnformatted) || errors.Is(err, ErrMissing) || errors.Is(err, ErrRestoring)):
@@ -234,6 +242,26 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 			return Stored{}, err
 		}
 	}
+}
+
+// declaresTakeover reports whether some shard has no owner until this epoch is stored.
+func (c *Config) declaresTakeover() bool {
+	_, takeovers := c.Declared()
+	return takeovers > 0
+}
+
+// Declared counts the segments that begin in this epoch.
+func (c *Config) Declared() (handoffs, takeovers int) {
+	for i := range c.Shards {
+		switch newest := c.Shards[i].Newest(); {
+		case newest == nil || newest.Epoch != c.Epoch:
+		case newest.Handoff:
+			handoffs++
+		default:
+			takeovers++
+		}
+	}
+	return handoffs, takeovers
 }
 
 // follows reports whether c is known to be an earlier configuration itself, or to have come from it. An id counts only

@@ -221,6 +221,9 @@ type SetAttr struct {
 	UnlessProgram bool
 	// Xattrs takes the place of both ACLs, and of all the extended attributes that the user may set. It takes the inode's owner.
 	Xattrs *XattrSet
+	// Original, unless zero, is an import's fingerprint of the file whose bytes this one has. It counts only beside an Mtime, and
+	// lasts until the bytes next change.
+	Original uint64
 }
 
 // Write writes the request's payload, of at most MaxIO bytes, through a descriptor open for writing.

@@ -72,6 +72,8 @@ type Inode struct {
 	Target string // of a symbolic link
 	// Chunks lists the chunks with an index below ChunksPerPage. Ask with Chunks for later pages.
 	Chunks []ChunkRef
+	// Original is as in SetAttr, or zero.
+	Original uint64
 	// Snapshot is the one in which a client has read the inode, or zero. It is never sent.
 	Snapshot ident.Epoch `msg:"-"`
 }

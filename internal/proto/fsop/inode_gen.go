@@ -631,8 +631,8 @@ func (z IDRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -647,6 +647,7 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Original)
 	return
 }
 
@@ -700,6 +701,14 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Original, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Original")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -718,6 +727,7 @@ func (z *Inode) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += z.Chunks[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

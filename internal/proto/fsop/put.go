@@ -9,14 +9,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
-// Put makes a change that has any of Create.Whole, SetAttr.Xattrs and Link.Replaces, or an unnamed file Beside an inode. An
-// owner that would ignore those refuses this method. It needs level.Imports.
+// Put makes a change that has any of Create.Whole, SetAttr.Xattrs, SetAttr.Original and Link.Replaces, or an unnamed file Beside
+// an inode. An owner that would ignore those refuses this method. It needs level.Imports.
 var Put = wire.Method[Change, Reply]{ID: 470, Name: "put", Role: creds.Client, Confined: wire.ByInodes, Lane: wire.Bulk, Inline: true, Queues: true}
 
 // NeedsPut reports whether the change must go by Put.
 func (c *Change) NeedsPut() bool {
 	return c.CreatesWhole() || c.Create != nil && c.Create.subject() != c.Create.Dir ||
-		c.SetAttr != nil && c.SetAttr.Xattrs != nil || c.Link != nil && c.Link.Replaces != 0
+		c.SetAttr != nil && (c.SetAttr.Xattrs != nil || c.SetAttr.Original != 0) || c.Link != nil && c.Link.Replaces != 0
 }
 
 // CreatesWhole reports whether the change is a Create with a Whole.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -40,12 +39,12 @@ func (s *Service) handleInspect(ctx context.Context, _ creds.Identity, req *seal
 		return nil, nil, err
 	}
 	_, durable := s.volume.State(volume.StreamID(req.Segment))
-	answer := &sealAnswer{Last: durable.Last, Committed: durable.Floor, Forgetful: true}
+	answer := &sealAnswer{Last: durable.Last, Committed: durable.Floor}
 	answer.Mark, _ = markOf(durable.Note) // the records count without it
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r := s.replicas[req.Segment]; r != nil {
-		answer.Committed, answer.Forgetful = max(answer.Committed, r.committed), s.restarted(r)
+		answer.Committed = max(answer.Committed, r.committed)
 	}
 	return answer, nil, nil
 }
@@ -58,8 +57,6 @@ type Remains struct {
 	Last ident.Pos
 	// Certain is the position up to which the records that can be read are surely those that clients were told of.
 	Certain ident.Pos
-	// Vanished is set if the later ones are in doubt because of a takeover of which no replica at all is left.
-	Vanished bool
 	// Disproved is set if a client has shown that the log lacks committed records in its middle, at a time that is not known.
 	Disproved bool
 
@@ -68,7 +65,6 @@ type Remains struct {
 	shard    ident.Shard
 	links    []config.Link                  // the log's way through its segments
 	untraced ident.Epoch                    // the first segment after those that may have started without leaving a trace
-	recalled bool                           // the volumes know to within seconds how far the last of the links was committed
 	holders  map[ident.Epoch][]*config.Node // of each segment
 }
 
@@ -96,13 +92,11 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 			closed = append(closed, config.Link{Epoch: segment.Epoch, End: segment.End})
 		case started:
 			open, committed = extended(next.earlier, next.from, config.Link{Epoch: segment.Epoch, End: next.last}), next.from
-			r.Certain, r.untraced, r.Vanished, consented = math.MaxUint64, 0, false, latestConsent(heard) != withheld
-			r.recalled = consented || level.OnlyNewPeers.Open(c.Level) && slices.ContainsFunc(heard, func(t sealReport) bool { return !t.Forgetful })
+			r.Certain, r.untraced, consented = math.MaxUint64, 0, latestConsent(heard) != withheld
 		case dormant && !consented:
 		case len(open) > 0 && !segment.Handoff && len(segment.Replicas)-len(heard) >= config.CommitZones:
 			// This takeover may have started and left no trace, and given other records the positions after the committed ones.
 			r.Certain, r.untraced = committed, cmp.Or(r.untraced, segment.Epoch)
-			r.Vanished = r.Vanished || len(heard) == 0
 		}
 		if started {
 			r.Disproved = r.Disproved || next.lost != 0
@@ -114,14 +108,13 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 }
 
 // CertainGiven is Certain, given that an owner is known to have committed its segment through a position. No takeover
-// replaces those records, but a volume that has restarted has forgotten which they are. If recent is set, any later record
-// is from the segment's last seconds.
-func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed ident.Pos) (certain ident.Pos, recent bool) {
-	if len(r.links) > 0 && r.links[len(r.links)-1].Epoch == epoch && slices.ContainsFunc(r.config.Shards[r.shard].Segments,
+// replaces those records, but a volume that has restarted has forgotten which they are.
+func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed ident.Pos) ident.Pos {
+	if len(r.links) > 0 && r.links[len(r.links)-1].Epoch == epoch && slices.ContainsFunc(r.config.Shards[r.shard].WithDormant(),
 		func(s config.Segment) bool { return s.Epoch == epoch && s.Owner == owner }) {
-		return max(r.Certain, committed), true
+		return max(r.Certain, committed)
 	}
-	return r.Certain, r.recalled
+	return r.Certain
 }
 
 // Follow leaves out the records that may be at odds with a checkpoint that the owner of an epoch has written.

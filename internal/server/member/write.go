@@ -166,17 +166,7 @@ func (m *Member) logChanges(before, after *config.Config) {
 	if before.Offered != after.Offered {
 		log.Info("every shard has entered the new level", "level", after.Offered.Number())
 	}
-	var handoffs, takeovers int
-	for i := range after.Shards {
-		if newest := after.Shards[i].Newest(); newest != nil && newest.Epoch == after.Epoch {
-			if newest.Handoff {
-				handoffs++
-			} else {
-				takeovers++
-			}
-		}
-	}
-	if handoffs+takeovers > 0 {
+	if handoffs, takeovers := after.Declared(); handoffs+takeovers > 0 {
 		log.Info("segments declared", "handoffs", handoffs, "takeovers", takeovers)
 	}
 }

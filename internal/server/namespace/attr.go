@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -58,6 +59,9 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	}
 	assign(&node.Atime, set.Atime)
 	assign(&node.Mtime, set.Mtime)
+	if set.Original != 0 && set.Mtime != nil && level.Imports.Open(t.Level()) {
+		node.Original = set.Original
+	}
 	if set.AtimeNow {
 		node.Atime = node.Ctime
 	}

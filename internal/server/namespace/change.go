@@ -33,6 +33,8 @@ type Request struct {
 	Ahead iter.Seq[fsop.Lock]
 	// Refused is set once the bank has refused the allowance that the change needed.
 	Refused *OverAllowanceError
+	// Draws says that this shard has drawn on the bank for the change. A new inode then keeps its Home, which has the room.
+	Draws bool
 	// Flushed is set once the source of a Clone has been flushed for it.
 	Flushed bool
 	// marked is the version of that source for which the request has made a private mark, or zero.

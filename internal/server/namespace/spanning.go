@@ -87,7 +87,7 @@ type TagStep struct {
 	Parent  ident.Ino
 }
 
-// growth is what a record adds to a project.
+// growth is what a record adds to a project. It also names a project from which the record only takes away.
 type growth struct {
 	Project ident.Project
 	By      project.Usage
@@ -143,4 +143,5 @@ type Verdict struct {
 	Prepared  ident.Pos   // as in Vote
 	Published ident.Pos   // as in Decision
 	Attempt   ident.Epoch // as in Decision
+	Running   bool        // It says that there is no outcome yet, to a participant that would not wait for one.
 }

@@ -1438,8 +1438,8 @@ func (z *TxID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Prepared.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Prepared")
@@ -1455,6 +1455,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attempt")
 		return
 	}
+	o = msgp.AppendBool(o, z.Running)
 	return
 }
 
@@ -1491,6 +1492,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Running, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Running")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1505,7 +1514,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize()
+	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize() + msgp.BoolSize
 	return
 }
 

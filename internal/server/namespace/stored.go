@@ -62,6 +62,8 @@ type inode struct {
 	Written uint64
 	// Grown is by how many bytes it has grown while it has had no name. Only those are charged.
 	Grown uint64
+	// Original is as in fsop.SetAttr, or zero.
+	Original uint64
 }
 
 // chunkRange has the chunks with First <= index < End.

@@ -53,7 +53,7 @@ func (t *Txn) recharge(ino ident.Ino, node *inode) {
 	}
 	if id != 0 && change != (project.Usage{}) {
 		t.editAccount(id, func(a *account) { a.Used = a.Used.Plus(change) })
-		if !change.Within(project.Usage{}) {
+		if !change.Within(project.Usage{}) || t.growth.Project == 0 {
 			t.growth.Project, t.growth.By = id, t.growth.By.Plus(change.Max(project.Usage{}))
 		}
 	}

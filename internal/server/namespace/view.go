@@ -147,7 +147,7 @@ func (v View) Inode(ino ident.Ino) (*fsop.Inode, error) {
 		return nil, err
 	}
 	chunks, err := v.Chunks(&node.Attr, 0)
-	return &fsop.Inode{Attr: node.Attr, Target: node.Target, Chunks: chunks}, err
+	return &fsop.Inode{Attr: node.Attr, Target: node.Target, Chunks: chunks, Original: node.Original}, err
 }
 
 // Chunks returns one page of a file's chunks.

@@ -111,7 +111,9 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 	for repeated := req.Ticket.Retry; ; repeated = true {
 		err := accountant{o}.withAllowance(ctx, func(refused *namespace.OverAllowanceError) error {
 			req.Refused = refused
-			return o.try(ctx, req, payload, repeated, reply)
+			err := o.try(ctx, req, payload, repeated, reply)
+			_, req.Draws = err.(*namespace.OverAllowanceError) //nolint:errorlint // obstacles are returned bare
+			return err
 		})
 		if err == nil {
 			return
@@ -213,7 +215,9 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 // carryOut attempts a change until it loses no race to another transaction. If it returns an unsettled record, the answer
 // may be told only once that record has settled.
 func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
-	req.Home, req.Since = o.homeFor(req.Change), 0
+	if req.Since = 0; !req.Draws || !RuleBirthFollowsGrant.Kept() {
+		req.Home = o.homeFor(req.Change)
+	}
 	began := fsop.Time(o.host.Clock.Wall().UnixNano())
 	backoff := retry.Backoff{First: time.Millisecond, Longest: maxRacePause}
 	for {

@@ -34,8 +34,8 @@ type transactions struct {
 	announcing int
 
 	// These fields serve it as a participant.
-	intents map[namespace.TxID]chan struct{} // Each is closed once its intent is resolved.
-	claims  map[fsop.Key]clock.Instant       // Each says until when the loser to a hold is likely to try again.
+	intents map[namespace.TxID]openIntent
+	claims  map[fsop.Key]clock.Instant // Each says until when the loser to a hold is likely to try again.
 
 	reserved map[fsop.Key]reservation // It has the names that are reserved, in either role.
 }
@@ -196,7 +196,9 @@ func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*namespace.Ve
 	o.mu.Lock()
 	over := o.transactions.running[req.Tx]
 	o.mu.Unlock()
-	if over != nil {
+	if over != nil && req.AtOnce {
+		return &namespace.Verdict{Running: true}, nil
+	} else if over != nil {
 		if err := o.commits.Await(ctx, over); err != nil {
 			return nil, err
 		}

@@ -44,8 +44,9 @@ func (o exodus) underWay() bool {
 func (o exodus) flushAhead(ctx context.Context) {
 	o.mu.Lock()
 	dirty := o.commits.Summary().DirtyBytes
+	suspended := o.commits.Suspended() // A flush could then record nothing, and changes may be waiting for this very handoff.
 	o.mu.Unlock()
-	if dirty < flushpolicy.WorthPut || !o.underWay() {
+	if suspended || dirty < flushpolicy.WorthPut || !o.underWay() {
 		return
 	}
 	var watching sync.WaitGroup

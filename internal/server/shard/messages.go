@@ -64,6 +64,8 @@ type finishRequest struct {
 type outcomeRequest struct {
 	Tx          namespace.TxID
 	Participant ident.Shard
+	// AtOnce asks not to wait for a transaction that is still running. Only a quota needs it, so only at level.Projects.
+	AtOnce bool
 }
 
 // fallbackList has orphans that have had names on a shard, or in the reply those of them that must stay.

@@ -683,8 +683,8 @@ func (z *handoffRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *outcomeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Tx.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tx")
@@ -695,6 +695,7 @@ func (z *outcomeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Participant")
 		return
 	}
+	o = msgp.AppendBool(o, z.AtOnce)
 	return
 }
 
@@ -723,6 +724,14 @@ func (z *outcomeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AtOnce, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtOnce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -737,7 +746,7 @@ func (z *outcomeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *outcomeRequest) Msgsize() (s int) {
-	s = 1 + z.Tx.Msgsize() + z.Participant.Msgsize()
+	s = 1 + z.Tx.Msgsize() + z.Participant.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -21,6 +21,12 @@ const intentTimeout = 100 * time.Millisecond
 // claimFor covers the pause before a transaction's next try, and its messages between zones.
 const claimFor = maxRacePause + 200*time.Millisecond
 
+// openIntent is what an owner keeps in memory of an intent that it has not resolved.
+type openIntent struct {
+	resolved chan struct{}
+	project  ident.Project // It is the one whose usage the intent changes, if any.
+}
+
 // handleQuery tells a coordinator a fact about this shard's latest state, once that state is visible.
 func (o *owner) handleQuery(ctx context.Context, q *namespace.Question) (*namespace.Fact, error) {
 	fact := &namespace.Fact{}
@@ -105,21 +111,24 @@ func (o *owner) isClaimed(key fsop.Key) bool { return o.host.Clock.Now() < o.tra
 func (o *owner) hold(intent *namespace.Intent) {
 	o.commits.Hold(intent.Keys)
 	tx, resolved := intent.Tx, make(chan struct{})
-	o.transactions.intents[tx] = resolved
+	o.transactions.intents[tx] = openIntent{resolved, intent.Growth.Project}
 	o.spawn(func() {
 		select {
 		case <-resolved:
 		case <-o.ctx.Done():
 		case <-time.After(intentTimeout):
-			o.retryUntilDone("resolve a transaction", func() error {
-				outcome, err := ask(o.ctx, o.host, outcomeMethod, tx.Coordinator, &outcomeRequest{Tx: tx, Participant: o.id})
-				if err == nil {
-					_, err = o.finish(o.ctx, &finishRequest{Tx: tx, Prepared: outcome.Prepared, Published: outcome.Published, Attempt: outcome.Attempt})
-				}
-				return err
-			})
+			o.retryUntilDone("resolve a transaction", func() error { return resolve(o.ctx, o, &outcomeRequest{Tx: tx, Participant: o.id}) })
 		}
 	})
+}
+
+// resolve asks the coordinator for the outcome of an intent, and acts on it if there is one.
+func resolve(ctx context.Context, o *owner, req *outcomeRequest) error {
+	outcome, err := ask(ctx, o.host, outcomeMethod, req.Tx.Coordinator, req)
+	if err == nil && !outcome.Running {
+		_, err = o.finish(ctx, &finishRequest{Tx: req.Tx, Prepared: outcome.Prepared, Published: outcome.Published, Attempt: outcome.Attempt})
+	}
+	return err
 }
 
 // finish resolves an intent. Its holds last until the result is visible, since the client may already have its answer.
@@ -132,7 +141,7 @@ func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, er
 			return err
 		},
 		Staged: func() {
-			close(o.transactions.intents[req.Tx])
+			close(o.transactions.intents[req.Tx].resolved)
 			delete(o.transactions.intents, req.Tx)
 		},
 		Published: func() { o.commits.Release(intent.Keys) },

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/project/survey"
@@ -26,6 +28,12 @@ const (
 	// restPerShard is how long a bank rests after a recall that ended in a refusal, for each shard that it asked. So a job that keeps
 	// writing to a full project costs the cluster about 2,000 calls a second.
 	restPerShard = 500 * time.Microsecond
+)
+
+// Without these rules, a project could refuse a change for which it has room.
+var (
+	RuleBirthFollowsGrant  = rule.Declare("an inode is born on the shard that has been granted the room for it")
+	RuleResolveBeforeYield = rule.Declare("a shard answers a recall only after it has resolved the transactions that have ended")
 )
 
 // quota is what an owner keeps in memory of one project's quota. A refusal always rests on a recall that began after the
@@ -125,14 +133,21 @@ func (o accountant) answerDraw(ctx context.Context, draw *project.Draw) (grant *
 	if err := clock.Sleep(ctx, q.restUntil.Sub(o.host.Clock.Now())); err != nil {
 		return nil, err
 	}
-	asked, err := o.recallAllowances(ctx, q, draw.Project, nil)
-	if err != nil {
-		return nil, err
+	// While shards have room to spare, usage can move from one that has answered a recall to one that has not, and so count twice.
+	// After a recall none has any, so a refusal rests on the next.
+	for {
+		exact := q.recalled != 0
+		asked, err := o.recallAllowances(ctx, q, draw.Project, nil)
+		if err != nil {
+			return nil, err
+		}
+		if grant, _, err = o.tryGrant(ctx, q, draw, came); err != nil || !grant.Refused {
+			return grant, err
+		} else if exact {
+			q.restUntil = o.host.Clock.Now().Add(time.Duration(asked) * restPerShard)
+			return grant, nil
+		}
 	}
-	if grant, _, err = o.tryGrant(ctx, q, draw, came); err == nil && grant.Refused {
-		q.restUntil = o.host.Clock.Now().Add(time.Duration(asked) * restPerShard)
-	}
-	return grant, err
 }
 
 // tryGrant also reports whether its answer is final. A refusal is that only if no shard has been granted anything since a
@@ -181,7 +196,26 @@ func (o accountant) recallAllowances(ctx context.Context, q *quota, id ident.Pro
 	return len(recalls), err
 }
 
+// resolveEnded resolves the project's intents whose transactions have ended, since their clients may have their answers.
+// It must not wait for the others: one of their participants may be waiting for the bank.
+func (o accountant) resolveEnded(ctx context.Context, id ident.Project) error {
+	var calls errgroup.Group
+	o.mu.Lock()
+	intents := maps.Clone(o.transactions.intents)
+	o.mu.Unlock()
+	for tx, intent := range intents {
+		if intent.project == id && RuleResolveBeforeYield.Kept() {
+			wire.WillWait(ctx)
+			calls.Go(func() error { return resolve(ctx, o.owner, &outcomeRequest{Tx: tx, Participant: o.id, AtOnce: true}) })
+		}
+	}
+	return calls.Wait()
+}
+
 func (o accountant) yield(ctx context.Context, recall *project.Recall) (*project.Usage, error) {
+	if err := o.resolveEnded(ctx, recall.Project); err != nil {
+		return nil, err
+	}
 	held, q := new(project.Usage), o.quota(recall.Project)
 	return held, o.updateCommitted(ctx, func(t *namespace.Txn) error { *held = t.Yield(recall, q.waiting); return nil })
 }

@@ -2,15 +2,21 @@ package shard_test
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/server/shard"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -130,5 +136,83 @@ func TestAClosedTemporaryFileFreesItsQuota(t *testing.T) {
 		if _, err := frame.Write(w.ctx, root, []byte{1}, 0); err != nil {
 			w.Errorf("a write to the empty project gives %v", err)
 		}
+	})
+}
+
+// A folder is usually on another shard than its name, and that shard hears of a removal only after the client has.
+func TestTheRoomThatARemovalMakesCanBeUsedAtOnce(t *testing.T) {
+	refusals := func() (count int) {
+		simulateAlone(t, simcluster.Options{Seed: 84, Shards: 3}, func(w world) {
+			c := w.client("artist")
+			show, shots := w.create(c, ident.Root, "show", syscall.S_IFDIR), make([]ident.Ino, 3)
+			for i := range shots {
+				shots[i] = w.folderBornOn(c, show, fmt.Sprint(i), ident.Shard(i))
+			}
+			w.setQuota("show", project.Unlimited, w.adopt("show").Files+1)
+			cfg, err := admin.Config(w.ctx, w.Bucket)
+			w.must(err)
+			owner := func(i int) string { return string(cfg.NodeByBoot(cfg.Shards[i%3].Newest().Owner).Name) }
+			for i := range 300 {
+				shot, from, to := shots[i%3], owner(i), owner(i+1)
+				slow := func() { w.Net.SetLinkDelay(from, to, 20*time.Millisecond, 20*time.Millisecond) }
+				if i%2 == 0 { // Otherwise the create's recalls outrun the news of the last removal.
+					slow()
+				}
+				_, err := c.Create(w.ctx, root, fsop.Create{Dir: shot, Name: "frames", Mode: syscall.S_IFDIR | 0o755})
+				if errors.Is(err, syscall.EDQUOT) {
+					count++
+				} else {
+					w.must(err)
+					slow()
+					w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: shot, Name: "frames", IsDir: true}))
+				}
+				w.Net.SetLinkDelay(from, to, 0, 0)
+			}
+		})
+		return count
+	}
+	if count := refusals(); count > 0 {
+		t.Errorf("%d creates were refused after a removal had made room", count)
+	}
+	for _, needed := range []*rule.Rule{shard.RuleBirthFollowsGrant, shard.RuleResolveBeforeYield} {
+		restore := needed.Omit()
+		count := refusals()
+		if restore(); count == 0 {
+			t.Errorf("nothing went wrong without the rule that %s", needed.Name())
+		}
+		t.Logf("%d refusals without the rule that %s", count, needed.Name())
+	}
+}
+
+// Each worker has at most one file, and the project has room for one each.
+func TestWorkersThatRaceForTheLastRoomAreNotRefused(t *testing.T) {
+	knownbug.OnRequest(t, "P10")
+	simulate(t, simcluster.Options{Seed: 85, Shards: 3}, func(w world) {
+		const workers = 6
+		c := w.client("artist")
+		show, shots := w.create(c, ident.Root, "show", syscall.S_IFDIR), make([]ident.Ino, 3)
+		for i := range shots {
+			shots[i] = w.folderBornOn(c, show, fmt.Sprint(i), ident.Shard(i))
+		}
+		w.setQuota("show", project.Unlimited, w.adopt("show").Files+workers)
+		w.Net.SetDelay(0, 5*time.Millisecond)
+		var all sync.WaitGroup
+		for i := range workers {
+			name := fmt.Sprint("worker", i)
+			c := w.client(name)
+			all.Go(func() {
+				for round := 0; round < 7000 && !w.Failed(); round++ {
+					shot := shots[rand.IntN(len(shots))]
+					_, err := c.Create(w.ctx, root, fsop.Create{Dir: shot, Name: name, Mode: syscall.S_IFREG | 0o644})
+					if time.Sleep(rand.N(150 * time.Millisecond)); err == nil {
+						err = c.Remove(w.ctx, root, fsop.Remove{Dir: shot, Name: name})
+					}
+					if err != nil {
+						w.Errorf("in round %d, %s got %v", round, name, err)
+					}
+				}
+			})
+		}
+		all.Wait()
 	})
 }

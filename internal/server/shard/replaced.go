@@ -39,8 +39,8 @@ func (o *owner) awaitIntents(ctx context.Context) error {
 	o.mu.Lock()
 	promised := slices.Collect(maps.Values(o.transactions.intents))
 	o.mu.Unlock()
-	for _, resolved := range promised {
-		if err := o.commits.Await(ctx, resolved); err != nil {
+	for _, intent := range promised {
+		if err := o.commits.Await(ctx, intent.resolved); err != nil {
 			return err
 		}
 	}

@@ -89,6 +89,7 @@ func (w *Writer) Write(ctx context.Context, c *config.Config, reports map[ident.
 	}
 	for shard := range w.ledger.Shards {
 		w.ledger.Shards[shard].Take(reports[ident.Shard(shard)], now)
+		w.ledger.Shards[shard].forgetClosed(&c.Shards[shard])
 	}
 	w.ledger.copyFrom(c)
 	if w.next == "" {
@@ -201,7 +202,7 @@ func (w *Writer) read(ctx context.Context, c *config.Config) error {
 			series.Add(m)
 		}
 		series.trim(stored.Shards[shard].Flushed)
-		series.noteCommit(stored.Shards[shard].Committed)
+		series.noteCommits(stored.Shards[shard].Commits()...)
 	}
 	return nil
 }

@@ -91,12 +91,25 @@ type Series struct {
 	Flushed   ident.Pos // as in Report
 	Marks     []Mark    // in order of position; only the first may be at or before Flushed
 	Committed Commit    // the latest
+	// Earlier has the last commits of the segments before, until the configuration has closed those.
+	Earlier []Commit
 }
 
-func (s *Series) noteCommit(c Commit) {
-	if cmp.Or(cmp.Compare(c.Epoch, s.Committed.Epoch), cmp.Compare(c.Pos, s.Committed.Pos)) > 0 {
-		s.Committed = c
+// Commits returns at most one for each segment, oldest first.
+func (s *Series) Commits() []Commit { return append(slices.Clone(s.Earlier), s.Committed) }
+
+func (s *Series) noteCommits(more ...Commit) {
+	all := slices.DeleteFunc(append(s.Commits(), more...), func(c Commit) bool { return c == Commit{} })
+	slices.SortStableFunc(all, func(a, b Commit) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(b.Pos, a.Pos)) })
+	if all = slices.CompactFunc(all, func(a, b Commit) bool { return a.Epoch == b.Epoch }); len(all) > 0 {
+		s.Earlier, s.Committed = all[:len(all)-1], all[len(all)-1]
 	}
+}
+
+func (s *Series) forgetClosed(shard *config.Shard) {
+	s.Earlier = slices.DeleteFunc(s.Earlier, func(c Commit) bool {
+		return !slices.ContainsFunc(shard.Segments, func(open config.Segment) bool { return !open.Closed && open.Epoch <= c.Epoch })
+	})
 }
 
 // Take adds an owner's report. No time in it counts as later than now, so one wrong clock cannot overstate what is safe.
@@ -105,7 +118,7 @@ func (s *Series) Take(r Report, now time.Time) {
 		s.Add(Mark{m.Pos, min(m.At, now.UnixNano())})
 	}
 	s.trim(r.Flushed)
-	s.noteCommit(r.Committed)
+	s.noteCommits(r.Committed)
 }
 
 // Add adds one mark.

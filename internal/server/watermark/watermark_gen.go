@@ -732,8 +732,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Series) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Flushed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Flushed")
@@ -766,6 +766,26 @@ func (z *Series) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Committed", "Pos")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0002 := range z.Earlier {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Earlier[za0002].Epoch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0002, "Epoch")
+			return
+		}
+		o, err = z.Earlier[za0002].Owner.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0002, "Owner")
+			return
+		}
+		o, err = z.Earlier[za0002].Pos.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0002, "Pos")
+			return
+		}
 	}
 	return
 }
@@ -880,6 +900,65 @@ func (z *Series) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier")
+			return
+		}
+		if zb0005 > z641b0377limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Earlier) >= int(zb0005) {
+			z.Earlier = (z.Earlier)[:zb0005]
+		} else {
+			z.Earlier = make([]Commit, zb0005)
+		}
+		for za0002 := range z.Earlier {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Earlier[za0002].Epoch.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0002, "Epoch")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Earlier[za0002].Owner.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0002, "Owner")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Earlier[za0002].Pos.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0002, "Pos")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -898,6 +977,9 @@ func (z *Series) Msgsize() (s int) {
 	for za0001 := range z.Marks {
 		s += 1 + z.Marks[za0001].Pos.Msgsize() + msgp.Int64Size
 	}
-	s += 1 + z.Committed.Epoch.Msgsize() + z.Committed.Owner.Msgsize() + z.Committed.Pos.Msgsize()
+	s += 1 + z.Committed.Epoch.Msgsize() + z.Committed.Owner.Msgsize() + z.Committed.Pos.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Earlier {
+		s += 1 + z.Earlier[za0002].Epoch.Msgsize() + z.Earlier[za0002].Owner.Msgsize() + z.Earlier[za0002].Pos.Msgsize()
+	}
 	return
 }

@@ -262,6 +262,16 @@ func (c *Cluster) Disk(name ident.NodeName) *volume.Memory { return c.one(name).
 // DamageFound counts the flaws that nodes have found in their journals as they started. No crash may leave any.
 func (c *Cluster) DamageFound() int64 { return c.damageFound.Load() }
 
+// countDamage passes over a process that was killed as its start ended, since every read of its disk has failed from then on.
+func (c *Cluster) countDamage(p *process) {
+	flaws := p.node.Stats().Volume.Damaged
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !p.killed {
+		c.damageFound.Add(flaws)
+	}
+}
+
 // start runs a node on the machine, unless one is running. mu is held.
 func (c *Cluster) start(m *machine) {
 	if m.process.running() {
@@ -289,7 +299,7 @@ func (c *Cluster) start(m *machine) {
 		defer kill()
 		p.node, p.err = node.Start(ctx, options)
 		if close(p.started); p.err == nil {
-			c.damageFound.Add(p.node.Stats().Volume.Damaged)
+			c.countDamage(p)
 			defer context.AfterFunc(ctx, p.node.Close)()
 			p.err = p.node.Wait()
 		}

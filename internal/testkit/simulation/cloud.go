@@ -32,7 +32,10 @@ func (b *blow) reclaimSpot() {
 	time.Sleep(between(b.random, 0, 10*time.Second)) // Readers turn to the new caches meanwhile.
 	names := b.Names(simcluster.SpotNodes)
 	defer b.operator.keepDown(names)()
-	b.Wipe(simcluster.SpotNodes)
+	b.Kill(simcluster.SpotNodes)
+	for _, name := range names {
+		b.wipe(name)
+	}
 	b.endure("the spot nodes %v have vanished", names)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -133,6 +134,28 @@ func TestIdleNodesNoticeAnOutageThatFollowsThrottling(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Under one tight limit for the whole bucket, a PUT may need very many tries.
+func TestATakeoversEpochOutbidsOtherPuts(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+		writer, owner := w.client("writer"), w.owner(ident.Root)
+		f := w.newFile(writer, ident.Root, "f", 100)
+		var puts atomic.Int64
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.SetProxy(name, func(bodyBytes int) error {
+				if bodyBytes > 0 && puts.Add(1) <= 150 {
+					return bucket.ErrThrottled
+				}
+				return nil
+			})
+		}
+		w.Kill(simcluster.Target(owner))
+		ctx, cancel := context.WithTimeout(w.ctx, 10*time.Second)
+		defer cancel()
+		w.must(f.append(ctx, writer, 100))
+	})
 }
 
 // Under one tight limit for the whole bucket, luck decides which PUTs pass. Here the pulses always do, and the epoch never.

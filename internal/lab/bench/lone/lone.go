@@ -107,7 +107,6 @@ var calls = []struct {
 type run struct {
 	Options
 	referee.Referee
-	ctx     context.Context
 	folders []*folder
 
 	mu    sync.Mutex // guards times, which a caller that hung may add to later
@@ -116,7 +115,7 @@ type run struct {
 
 // Run measures, and checks the outcome. Failed gates are in the result, not the error.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	r := &run{Options: options, ctx: ctx, times: map[string]map[Place][]time.Duration{}}
+	r := &run{Options: options, times: map[string]map[Place][]time.Duration{}}
 	r.Run(ctx, 1, func(_ int, caller *referee.Caller) {
 		tree := caller.On(r.Writer)
 		ok := r.setUp(tree)

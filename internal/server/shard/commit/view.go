@@ -71,7 +71,10 @@ func (p *Pipeline) Glance(ctx context.Context, read func(View) error) error {
 // visibleTo returns the state for a read that has arrived at an instant. Reading it changes nothing. The caller holds the lock.
 func (p *Pipeline) visibleTo(ctx context.Context, arrived clock.Instant) namespace.View {
 	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
-	return namespace.View{Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt, BarsACLs: wire.IsOld(ctx), LastMark: p.summary.LastMark, Together: tier.Together}
+	return namespace.View{
+		Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt,
+		BarsACLs: wire.IsOld(ctx), LastMark: p.summary.LastMark, Together: tier.Together,
+	}
 }
 
 // Inspect runs try under the lock until it meets no obstacle, such as metadata that is not in memory. It fails if the

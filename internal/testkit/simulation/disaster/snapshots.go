@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -106,7 +107,9 @@ func (a *album) judge(fresh *fsclient.Client) error {
 	})
 	for _, kept := range all.Kept {
 		if kept.Incomplete { // fsck tells the operator to.
-			failures = append(failures, a.Admin().DeleteSnapshots(a.ctx, []ident.Epoch{kept.Number}, nil))
+			// A new configuration refuses that for the moment in which the shards enter its level.
+			_, err := a.Await(a.ctx, func(status *admin.Status) bool { return status.OfferedLevel == status.Level })
+			failures = append(failures, err, a.Admin().DeleteSnapshots(a.ctx, []ident.Epoch{kept.Number}, nil))
 		}
 	}
 	return errors.Join(failures...)

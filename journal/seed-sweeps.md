@@ -1,0 +1,35 @@
+# Sweeps of new seeds before 0.4.0
+
+## Three failures on record
+
+| Seed | What showed | What was wrong |
+| --- | --- | --- |
+| 201103 | A spot node never started again, since its volume had been declared lost. | The simulator. A spot machine vanished, and a new one joined under its name. A later fault then gave the new machine an old copy of the vanished one's disk. Every other wipe forgets such copies, and this one now does too. |
+| 10665 | The calls on snapshots outlast two minutes in about one run of four. | Nothing hangs, but a flush and a listing make their requests in turn. It is open, as [T23](bugs/T23-a-backup-waits-for-requests-in-turn.md). |
+| 585 | It hung once, on a much earlier commit. | That is still unknown. It passed 20 runs of 20, after 12 of 12 earlier. |
+
+Seed 201103 failed under the first schedule that `replay.sh` tried, and passes under it now. The node's refusal was right: a volume that was declared lost must never vote again, and the message says what to do.
+
+Three batches also met `sweep.sh`'s limit of five real minutes, at idle priority on a machine with a load of over 100. All thirty seeds passed when they were given the time.
+
+## The sweeps
+
+The aim was 5,000 new seeds without a failure on one commit, and it was missed. No seed lost data, or gave a wrong answer about a file.
+
+| Commit | First seed | Seeds run | Failed |
+| --- | --- | --- | --- |
+| eeab5a3f | 300,000 | 820, without the three late batches | 0 |
+| d723e9e1 | 301,000 | 4,240 | 5 |
+| 2215d3f4 | 330,000 | 530 | 0 |
+| daf352d2 | 310,000 | 2,810 | 3 |
+
+Disasters also ran, 50 of each of the four kinds. All 200 passed on d723e9e1, and 200 others on daf352d2.
+
+| Seed | What showed | What was wrong |
+| --- | --- | --- |
+| 303560 | A search of the audit log missed a removal. | The system. [O115](bugs/O115-a-search-misses-a-moving-shards-events.md) is fixed. |
+| 303184 | A node found damage on a sound disk. | The simulator, which is fixed. It counted a read by a process whose machine it had just crashed. |
+| 303947 | Changes to one shard waited for 20 s, after a power cut during a drain of most nodes. | The system. The shard was suspended until its handoff, and the handoff waited for a flush that the suspended shard could not record. The seed failed in 9 of 15 runs, and in none of 15 if `flushAhead` passes over a suspended shard. That is [the fix](bugs/J27-an-exodus-holds-up-a-suspended-shard.md), which came after daf352d2. |
+| 302425 | A call took 10.1 s through SlowDowns. | Checkpoints of tiny runs are slow, which is [T23](bugs/T23-a-backup-waits-for-requests-in-turn.md). |
+| 311340, 311440, 311916 | Changes took 11 to 18 s, and up to 51 s in a repeat. | It looks like T23, but that is not proven. Each has one shard, runs of 4 KiB and room for at most 12 patches. Sampled changes waited for room or for cold metadata. In each, the first stall came while the spot nodes had vanished, and we do not know whether that matters. |
+| 304302 | One shard got no new owner during an outage of the bucket. | It was not traced. The outage directly followed 14 s of SlowDowns, and the owner crashed 3.6 s into it. |
