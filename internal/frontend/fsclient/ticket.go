@@ -163,13 +163,24 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	if err := c.awaitWithdrawn(ctx, change.Subject().Shard()); err != nil {
 		return fsop.Result{}, err
 	}
-	leave := func() {}
+	refunds := c.refunds.made.Load()
+	result, err = c.tryChange(ctx, change, payload, receipt)
+	if err == syscall.EDQUOT && c.refunds.madeSince(ctx, refunds) { //nolint:errorlint // errnos are bare
+		return c.change(ctx, change, payload)
+	}
+	return result, err
+}
+
+// tryChange holds a turn and a ticket until it returns. A refund and a second try each need their own.
+func (c *Client) tryChange(ctx context.Context, change *fsop.Change, payload []byte, receipt *Receipt) (fsop.Result, error) {
 	if change.Background = c.background != nil; change.Background {
 		change.For, _ = ctx.Value(principalKey{}).(*fsop.Principal)
 		c.Slow(ctx, change.User.UID, len(payload))
-		if leave, err = c.background.windowFor(payload).enter(ctx, c.clock); err != nil {
+		leave, err := c.background.windowFor(payload).enter(ctx, c.clock)
+		if err != nil {
 			return fsop.Result{}, err
 		}
+		defer leave()
 	}
 	if err := c.tickets.issue(ctx, change); err != nil {
 		return fsop.Result{}, err
@@ -177,14 +188,10 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	change.Ticket.Client = c.id
 	now := c.clock.Now()
 	receipt.issue(change, len(payload), now)
-	erase, refunds := c.leaveTrace(change, receipt), c.refunds.made.Load()
-	result, err = c.deliver(ctx, change, payload, now, receipt)
+	erase := c.leaveTrace(change, receipt)
+	result, err := c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
 	erase()
 	c.tickets.settle(change)
-	leave()                                                         // A refund and a second try each need a ticket and a turn of their own.
-	if err == syscall.EDQUOT && c.refunds.madeSince(ctx, refunds) { //nolint:errorlint // errnos are bare
-		return c.change(ctx, change, payload)
-	}
 	return result, err
 }
