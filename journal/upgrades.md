@@ -98,3 +98,15 @@ Built without the rule that shuts out the old release, the scenario fails: the w
 - Runs and manifests have no new version. So the salvage of 0.3.0, run on a finalized bucket whose configuration has been deleted,
   is not refused.
 - A node of 0.3.0 cannot tell a mount from a program that uses the Go client, so `status` counts both as mounts.
+
+## Running beside two earlier releases
+Level 4 was frozen when 0.4.0 was released, and several fixes of its bugs need a new field or message. The first plan was that each release deletes the gates of the one before.
+But a studio that still runs 0.3.0 should not have to pass through 0.4.0's bugs, so level 5 runs beside both.
+
+- **A gate now has a level.** Finalizing goes straight to 5, from 3 or from 4. Two steps would have meant two records in every shard, for a level that no running program needs.
+- **The wire has a floor in place of a switch.** "Only new peers" became "no node below the cluster's level". A switch would have let 0.3.0 back into a cluster of level 4, or shut 0.4.0 out of it.
+- **A caller falls back to the version that the node answers in,** so it still pays one more handshake, and not two.
+- **A salvage that finds a policy in the watermarks concludes level 4,** and no longer "the current level". That would have finalized an upgrade unasked.
+
+It costs a second run of the upgrade scenario in CI, about 620 processor-seconds, and the branches for level 3 stay for one more release.
+The stored trees of 0.4.0 were written by commit eeab5a3f itself, with only the test that stores them copied into it.

@@ -101,11 +101,13 @@ func printUpgrade(out io.Writer, u *admin.Upgrade) {
 	if len(releases) > 0 {
 		fmt.Fprintf(out, "Releases: %s.\n", strings.Join(releases, "; "))
 	}
-	if u.Finalized && slices.ContainsFunc(u.Releases, func(r admin.ReleaseCount) bool { return r.Release == level.PreviousRelease }) {
-		fmt.Fprintf(out, "Run `shoal remount` on the workers that have %s, at any time before the next upgrade.\n", level.PreviousRelease)
+	for _, r := range u.Releases {
+		if u.Finalized && level.OfRelease(r.Release) < level.Current {
+			fmt.Fprintf(out, "Run `shoal remount` on the workers that have %s, at any time before the next upgrade.\n", r.Release)
+		}
 	}
 	if u.WritableMappings > 0 {
 		fmt.Fprintf(out, "Writable mappings are allowed on %s. One that was remounted from %s keeps them until it is unmounted and mounted again.\n",
-			english.Plural(u.WritableMappings, "mount", ""), level.PreviousRelease)
+			english.Plural(u.WritableMappings, "mount", ""), level.OldestRelease)
 	}
 }

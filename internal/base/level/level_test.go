@@ -9,7 +9,7 @@ import (
 )
 
 func TestAClosedGateNamesTheFeatureAndTheCure(t *testing.T) {
-	for _, at := range []level.Level{0, level.Previous} {
+	for _, at := range []level.Level{0, level.Oldest} {
 		err := level.ConditionalWrites.Check(at)
 		if !errors.Is(err, level.ErrNotFinalized) {
 			t.Fatalf("at level %d the gate gives %v", uint8(at), err)
@@ -22,5 +22,14 @@ func TestAClosedGateNamesTheFeatureAndTheCure(t *testing.T) {
 	}
 	if err := level.ConditionalWrites.Check(level.Current); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAGateOpensAtItsOwnLevel(t *testing.T) {
+	if !level.Snapshots.Open(level.Previous) || !level.Fingerprints.Open(level.Current) {
+		t.Error("a gate is closed at its own level")
+	}
+	if err := level.Fingerprints.Check(level.Previous); err == nil || !strings.Contains(err.Error(), "at level 4, and needs level 5") {
+		t.Errorf("a gate of level 5 gives %v at level 4", err)
 	}
 }

@@ -31,8 +31,8 @@ func parseBuild(word string) (Build, ident.Zone) {
 	return Build{Release: printable(values.Get("release")), WritableMappings: values.Has("writable-mappings")}, ident.Zone(values.Get("zone"))
 }
 
-// previousBuild stands for a client of the previous release, whose greeting does not describe it.
-var previousBuild = Build{Release: level.PreviousRelease}
+// oldestBuild stands for a client of release 0.3.0, whose greeting does not describe it.
+var oldestBuild = Build{Release: level.OldestRelease}
 
 // BuildCount is how many connected clients have one build.
 type BuildCount struct {

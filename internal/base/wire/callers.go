@@ -40,10 +40,12 @@ func PeerOf(ctx context.Context) Peer {
 	return Peer{}
 }
 
-// IsOld reports whether the caller of the handler that has ctx speaks the previous release's protocol.
-func IsOld(ctx context.Context) bool {
-	c, remote := ctx.Value(connKey{}).(*serverConn)
-	return remote && c.version < level.Current
+// CallerLevel returns the level of the release of the caller of the handler that has ctx.
+func CallerLevel(ctx context.Context) level.Level {
+	if c, remote := ctx.Value(connKey{}).(*serverConn); remote {
+		return c.version
+	}
+	return level.Current
 }
 
 // Traffic counts calls, and the bytes of their requests and of their replies' payloads.

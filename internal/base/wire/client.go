@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 // ClientOptions configures a Client.
@@ -67,7 +68,7 @@ type Client struct {
 	mu      sync.RWMutex
 	conns   map[endpoint]*clientConn // being dialled, or established
 	revoked []uint64
-	onlyNew bool              // see SetLevel
+	floor   level.Level       // see SetLevel
 	detours map[string]string // by address: the node to go through
 
 	onFailure, onSilence, onHangUp atomic.Pointer[func(addr string)]

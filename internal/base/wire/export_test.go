@@ -47,11 +47,11 @@ func Held(s *Server) int64 { return s.held[clientClass].Load() }
 
 const ProtocolVersion = byte(level.Current)
 
-// SpeakPreviousVersion has a server that no client has called yet greet as the previous release does.
-func SpeakPreviousVersion(s *Server) {
+// SpeakVersion has a server that no client has called yet greet as an earlier release does.
+func SpeakVersion(s *Server, version level.Level) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.version = level.Previous
+	s.version = version
 }
 
 // Served is a method that a server answers.

@@ -116,7 +116,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 		named = c.life.current()
 		token = withLife(token, named)
 	}
-	if version >= level.Current {
+	if version >= level.Previous {
 		token += " " + c.build.word(c.zone)
 	}
 	if err := writeGreeting(l.tls, version, 0, preamble+token+" "+c.name); err != nil {
@@ -147,7 +147,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 
 // greetClient establishes c, or tells the client why not.
 func (s *Server) greetClient(c *serverConn) error {
-	version, text, err := readGreeting(c.tls, level.Previous, s.version)
+	version, text, err := readGreeting(c.tls, level.Oldest, s.version)
 	refusal, refused := errors.AsType[*Error](err)
 	if err != nil && !refused {
 		return err
@@ -160,7 +160,7 @@ func (s *Server) greetClient(c *serverConn) error {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
-		if c.build = previousBuild; version >= level.Current {
+		if c.build = oldestBuild; version >= level.Previous {
 			var word string
 			word, name, _ = strings.Cut(name, " ")
 			c.build, c.zone = parseBuild(word)

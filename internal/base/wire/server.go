@@ -73,7 +73,7 @@ type Server struct {
 	workers        workers
 	slow           calltrace.Log
 	greeted, bytes atomic.Uint64
-	onlyNew        atomic.Bool // see SetLevel
+	floor          atomic.Uint32 // a level.Level, set under mu; see SetLevel
 	complain       rate.Sometimes
 	tunnels        Network    // nil unless they are allowed
 	isIn           Membership // nil unless the server confines

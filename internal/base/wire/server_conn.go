@@ -23,7 +23,7 @@ type serverConn struct {
 	version  level.Level
 	build    Build
 	zone     ident.Zone // that the caller has named, if any
-	oldNode  bool       // the caller is a node of the previous version; set under the server's mu
+	isNode   bool       // the caller is a node; set under the server's mu
 	client   ident.Client
 	enrolled time.Time       // with name
 	onward   net.Conn        // if the connection is a tunnel
@@ -136,7 +136,7 @@ func (c *serverConn) admit(h header) (*serverCall, *Error) {
 	cost, call := int64(h.announced()+service.callCost()), c.calls[h.call]
 	switch limit := requestLimit(c.from.Role); {
 	case c.shutOut(service):
-		return nil, errOldCaller
+		return nil, c.errOldCaller()
 	case c.failure != nil:
 		return nil, errCallerLeft
 	case h.announced() > limit:
@@ -190,7 +190,7 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 	call.noteIfSlow()
 	c.server.bytes.Add(uint64(call.cost) + uint64(body.payloadSize))
 	if c.shutOut(call.service) { // the upgrade was finalized while the handler ran
-		failure = errOldCaller
+		failure = c.errOldCaller()
 	}
 	if failure != nil {
 		h.kind, body = frameError, encodeError(*failure)

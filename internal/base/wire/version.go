@@ -12,7 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
-// Each connection has a version, which is a level. A caller greets with its own, and dials again with the one before if
+// Each connection has a version, which is a level. A caller greets with its own, and dials again with an earlier one if
 // the node answers in that. A node answers in its caller's version. Nothing is remembered, so a node that comes back with
 // another release needs no special case.
 
@@ -23,12 +23,13 @@ const otherVersion = "it speaks protocol version"
 // and storing it again without the fields that it does not know.
 var RuleShutOutOld = rule.Declare("once an upgrade is finalized, no node talks to a node or an operator of the previous release")
 
-var (
-	errOldCaller = Errorf(Invalid, otherVersion+" %v, and the cluster's upgrade to level %v has been finalized: "+
-		"install the release that the cluster's nodes run", level.Previous, level.Current)
-	// errOldServer is Unreachable, so that callers turn to other nodes as they would if this one were down.
-	errOldServer = Errorf(Unreachable, "it runs the previous release, and the cluster's upgrade has been finalized")
-)
+// errOldServer is Unreachable, so that callers turn to other nodes as they would if this one were down.
+var errOldServer = Errorf(Unreachable, "it runs the previous release, and the cluster's upgrade has been finalized")
+
+func (c *serverConn) errOldCaller() *Error {
+	return Errorf(Invalid, otherVersion+" %v, and the cluster's upgrade to level %v has been finalized: "+
+		"install the release that the cluster's nodes run", c.version, c.server.floorLevel())
+}
 
 // OtherVersion reports whether a call failed because the peer is of this cluster, and of an incompatible release.
 func OtherVersion(err error) bool {
@@ -44,28 +45,30 @@ func (e versionError) Error() string {
 
 func (e versionError) Unwrap() error { return &Error{Code: Invalid, Message: e.Error()} }
 
-// fallBack lowers a version, and reports that it has, if the failure says that the node speaks the previous one.
+// fallBack lowers a version, and reports that it has, if the failure says that the node speaks an earlier one that is known.
 func fallBack(version *level.Level, failure error) bool {
-	if other, is := errors.AsType[versionError](failure); !is || other.theirs != uint16(level.Previous) {
+	other, is := errors.AsType[versionError](failure)
+	if !is || other.theirs < uint16(level.Oldest) || other.theirs >= uint16(*version) {
 		return false
 	}
-	*version = level.Previous
+	*version = level.Level(other.theirs)
 	return true
 }
 
-func shutsOutOld(at level.Level) bool { return level.OnlyNewPeers.Open(at) && RuleShutOutOld.Kept() }
+func (s *Server) floorLevel() level.Level { return level.Level(s.floor.Load()) }
 
-// SetLevel tells the server of the cluster's level, which never falls. Once it has returned with the current level, no
-// node or operator of the previous release is answered, even in a call that has begun. Its mounts still are.
+// SetLevel tells the server of the cluster's level, which never falls. Once it has returned, no node or operator of an
+// earlier level is answered, even in a call that has begun. Such mounts still are.
 func (s *Server) SetLevel(at level.Level) {
-	if !shutsOutOld(at) || s.onlyNew.Swap(true) {
+	if at <= s.floorLevel() || !RuleShutOutOld.Kept() {
 		return
 	}
 	s.mu.Lock()
-	conns := slices.DeleteFunc(slices.Collect(maps.Keys(s.conns)), func(c *serverConn) bool { return !c.oldNode })
+	s.floor.Store(uint32(max(at, s.floorLevel())))
+	conns := slices.DeleteFunc(slices.Collect(maps.Keys(s.conns)), func(c *serverConn) bool { return !c.isNode || c.version >= at })
 	s.mu.Unlock()
 	for _, c := range conns {
-		_ = c.close(errOldCaller)
+		_ = c.close(c.errOldCaller())
 	}
 }
 
@@ -73,8 +76,8 @@ func (s *Server) SetLevel(at level.Level) {
 func (s *Server) admitVersion(c *serverConn, isNode bool) *Error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.oldNode = isNode && c.version < level.Current; c.oldNode && s.onlyNew.Load() {
-		return errOldCaller
+	if c.isNode = isNode; isNode && c.version < s.floorLevel() {
+		return c.errOldCaller()
 	}
 	return nil
 }
@@ -82,18 +85,18 @@ func (s *Server) admitVersion(c *serverConn, isNode bool) *Error {
 // shutOut reports whether a call must be refused for the connection's version. It goes by the method and not by the
 // credential, since a mount may have been given an operator's.
 func (c *serverConn) shutOut(called *service) bool {
-	return c.version < level.Current && (c.oldNode || called.role >= creds.Admin) && c.server.onlyNew.Load()
+	return c.version < c.server.floorLevel() && (c.isNode || called.role >= creds.Admin)
 }
 
-// SetLevel tells the client of the cluster's level, which never falls. Once it has returned with the current level, the
-// client sends nothing to a node of the previous release.
+// SetLevel tells the client of the cluster's level, which never falls. Once it has returned, the client sends nothing to a
+// node of an earlier level.
 func (c *Client) SetLevel(at level.Level) {
-	if !shutsOutOld(at) {
+	if !RuleShutOutOld.Kept() {
 		return
 	}
 	c.mu.Lock()
-	c.onlyNew = true
-	conns := slices.DeleteFunc(slices.Collect(maps.Values(c.conns)), func(conn *clientConn) bool { return !conn.oldNode })
+	c.floor = max(c.floor, at)
+	conns := slices.DeleteFunc(slices.Collect(maps.Values(c.conns)), func(conn *clientConn) bool { return conn.version == 0 || conn.version >= at })
 	c.mu.Unlock()
 	for _, conn := range conns {
 		_ = conn.close(errOldServer)
@@ -104,9 +107,9 @@ func (c *Client) SetLevel(at level.Level) {
 func (c *Client) admitVersion(conn *clientConn, version level.Level) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if version < level.Current && c.onlyNew {
+	if version < c.floor {
 		return errOldServer
 	}
-	conn.oldNode = version < level.Current
+	conn.version = version
 	return nil
 }

@@ -13,7 +13,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
-const previousVersion = byte(level.Previous)
+// forEachUpgrade runs a test for each level that a peer can have, with each higher one that its cluster can reach.
+func forEachUpgrade(t *testing.T, test func(f *fixture, from, to level.Level)) {
+	for from := level.Oldest; from < level.Current; from++ {
+		for to := from + 1; to <= level.Current; to++ {
+			t.Run(fmt.Sprint(from, " to ", to), func(t *testing.T) { simulate(t, func(f *fixture) { test(f, from, to) }) })
+		}
+	}
+}
 
 func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 	for _, old := range [][]string{{}, {"n"}, {"via"}, {"n", "via"}} {
@@ -25,11 +32,11 @@ func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 				defer client.Close()
 				via, want := f.detour(client, "worker", anyAddr), "9 & 9"
 				if slices.Contains(old, "via") {
-					wire.SpeakPreviousVersion(via.Server)
+					wire.SpeakVersion(via.Server, level.Previous)
 				}
 				if slices.Contains(old, "n") {
-					wire.SpeakPreviousVersion(f.node.Server)
-					want = level.PreviousRelease
+					wire.SpeakVersion(f.node.Server, level.Oldest)
+					want = level.OldestRelease
 				}
 				if err := f.echo(client); err != nil {
 					f.Fatal(err)
@@ -48,12 +55,12 @@ func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 }
 
 func TestAFinalizedClientLeavesAnOldNode(t *testing.T) {
-	simulate(t, func(f *fixture) {
-		wire.SpeakPreviousVersion(f.node.Server)
+	forEachUpgrade(t, func(f *fixture, from, to level.Level) {
+		wire.SpeakVersion(f.node.Server, from)
 		f.mustEcho()
-		f.client.SetLevel(level.Previous)
+		f.client.SetLevel(from)
 		f.mustEcho()
-		f.client.SetLevel(level.Current)
+		f.client.SetLevel(to)
 		for range 2 { // on the connection that it had, and on a new one
 			f.wantCode(f.echo(f.client), wire.Unreachable, "previous release")
 			synctest.Wait()
@@ -69,7 +76,9 @@ func (p *rawPeer) answered() bool {
 }
 
 func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
-	simulate(t, func(f *fixture) {
+	forEachUpgrade(t, func(f *fixture, from, to level.Level) {
+		previousVersion := byte(from)
+		f.node.Server.SetLevel(from)
 		survey, proceed := wire.Method[text, text]{ID: 9, Name: "survey", Role: creds.Admin}, make(chan struct{})
 		survey.Handle(f.node.Server, func(context.Context, creds.Identity, *text, []byte) (*text, [][]byte, error) {
 			<-proceed
@@ -83,7 +92,7 @@ func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
 		operator.mustSend(survey.ID, 1, zeroText, 0)
 		f.wantHanging(0)
 
-		f.node.Server.SetLevel(level.Current)
+		f.node.Server.SetLevel(to)
 		close(proceed)
 		const cure = "install the release"
 		f.wantCode(operator.readError(), wire.Invalid, cure) // though its call had begun
@@ -96,12 +105,15 @@ func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
 		}
 		f.wantCode(f.greetAs(f.Credential("late", creds.Node), previousVersion, "token@2f ").refusal, wire.Invalid, cure)
 
+		if refusal := f.greetAs(f.Credential("new", creds.Node), byte(to), "token@3f ").refusal; refusal != nil {
+			f.Errorf("a node of the cluster's level is told %v", refusal)
+		}
 		for _, role := range []creds.Role{creds.ReadOnly, creds.Client, creds.Admin, creds.Node} {
 			mount := f.rawPeer(f.Credential("mount", role), previousVersion)
 			if mount.mustSend(echo.ID, 1, zeroText, 0); !mount.answered() {
 				f.Errorf("an old mount with the role %v is refused", role)
 			}
 		}
-		f.wantCode(f.rawPeer(f.Credential("older", creds.Client), previousVersion-1).refusal, wire.Invalid, "version 2")
+		f.wantCode(f.rawPeer(f.Credential("older", creds.Client), byte(level.Oldest)-1).refusal, wire.Invalid, "version 2")
 	})
 }

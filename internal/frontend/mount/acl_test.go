@@ -19,6 +19,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
@@ -233,7 +234,7 @@ func TestAnOpenFolderShowsItsLatestACLs(t *testing.T) {
 func TestAMountThatCannotCheckACLsIsRefusedWhatHasOne(t *testing.T) {
 	own, start := withACLs(t, false)
 	early, old := start(), openTempDir(t)
-	previous := exec.Command(devtest.PreviousBinary(t), "mount", old, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
+	previous := exec.Command(devtest.ReleasedBinary(t, level.Oldest), "mount", old, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
 		"--addr", own.Addrs()[0], "--credential", own.CredentialFile(creds.Client))
 	must(t, previous.Run())
 	t.Cleanup(func() { must(t, unix.Unmount(old, unix.MNT_DETACH)) })

@@ -74,7 +74,7 @@ func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir(), Binary: program, Nodes: 3, Shards: 2, DieWithCaller: true, Level: level.Previous})
+	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir(), Binary: program, Nodes: 3, Shards: 2, DieWithCaller: true, Level: level.Oldest})
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Abort()) })
 	credential := c.CredentialFile(creds.Client)

@@ -3,13 +3,20 @@ package check
 import (
 	"testing"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 func TestAnUpgradeFromThePreviousReleaseKeepsThePromises(t *testing.T) {
+	upgradeFrom(t, level.Previous)
+}
+
+func TestAnUpgradeFromTheOldestReleaseKeepsThePromises(t *testing.T) { upgradeFrom(t, level.Oldest) }
+
+func upgradeFrom(t *testing.T, from level.Level) {
 	devtest.NeedFUSE(t)
-	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "upgrade", "--from", devtest.PreviousBinary(t), "--json")
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "upgrade", "--from", devtest.ReleasedBinary(t, from), "--json")
 	if output == "" {
 		t.Fatal(err)
 	}

@@ -62,11 +62,11 @@ func (s *sight) upgrade() Upgrade {
 	return u
 }
 
-// releaseOf names the release of a node. An old one may have been built without its name, but its level tells.
+// releaseOf names the release of a node. One of 0.3.0 may have been built without its name, but its level tells.
 func (s *sight) releaseOf(node int) string {
 	report := &s.nodes[node].Reply.Report
-	if report.Serial != 0 && report.Knows < level.Current {
-		return level.PreviousRelease
+	if report.Serial != 0 && report.Knows < level.Previous {
+		return level.OldestRelease
 	}
 	return cmp.Or(report.Release, unknownRelease)
 }
@@ -95,11 +95,11 @@ func (s *sight) clientBuilds() map[planner.Build]int {
 	return counts
 }
 
-// lookAgainThroughNewNode replaces a survey that an old node has made of a mixed cluster, if it can. An old node drops the
+// lookAgainThroughNewNode replaces a survey that a node of 0.3.0 has made of a mixed cluster, if it can. That drops the
 // fields that it does not know from each report that it passes on, so all its peers seem old too.
 func (c *Cluster) lookAgainThroughNewNode(ctx context.Context, survey *control.Survey) *control.Survey {
 	hasNew := func(s *control.Survey) bool {
-		return slices.ContainsFunc(s.Nodes, func(n control.Sighting) bool { return n.Reply.Report.Knows >= level.Current })
+		return slices.ContainsFunc(s.Nodes, func(n control.Sighting) bool { return n.Reply.Report.Knows >= level.Previous })
 	}
 	nodes := survey.Delta.Config.Nodes
 	if hasNew(survey) || len(nodes) != len(survey.Nodes) {

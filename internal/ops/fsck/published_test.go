@@ -260,7 +260,7 @@ func TestNotesAndReplacedFilesGoOnceTheNewOnesAreFlushed(t *testing.T) {
 }
 
 func TestNoNoteIsStoredBeforeTheUpgradeIsFinalized(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 77, Shards: 1, Level: level.Previous}, func(w *world) {
+	simulate(t, simcluster.Options{Seed: 77, Shards: 1, Level: level.Oldest}, func(w *world) {
 		x := &texture{dir: ident.Root, name: "texture"}
 		x.publish(w, x.draft(w, ident.Root, ident.Root))
 		x.publish(w, x.draft(w, ident.Root, ident.Root))

@@ -143,7 +143,7 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)}, Changed: slices.Repeat([]ident.Epoch{epoch}, shards),
 	}
 	if c.Policy.ACLs, c.Policy.Audit = p.ledger.ACLs, p.ledger.Audit; c.Policy.ACLs || c.Policy.Audit {
-		c.Level = level.Current // No other level has a policy.
+		c.Level = level.Policies.Level // No lower level has a policy.
 	}
 	if len(p.ledger.Lives) == 0 && !p.wentBack {
 		c.LivesForgotten = epoch

@@ -105,7 +105,7 @@ func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
 		}
 		c, err := decode(object)
 		if err == nil {
-			return Stored{Config: c, ETag: etag, older: object[len(magic)] < level.Previous.Number()}, nil
+			return Stored{Config: c, ETag: etag, older: object[len(magic)] < level.Oldest.Number()}, nil
 		}
 		if try == requestTries { // so the damage was not done in transit
 			return Stored{}, err
@@ -139,7 +139,7 @@ func (s *Store) FormatAt(ctx context.Context, cluster ident.Cluster, shards int,
 		Writes:  []WriteID{ident.Mint[WriteID](s.random)},
 		Changed: slices.Repeat([]ident.Epoch{1}, shards),
 	}
-	if at > level.Previous {
+	if at > level.Oldest {
 		first.Level, first.Offered = at, at
 	}
 	stored, err := s.write(ctx, 0, first, bucket.IfAbsent)

@@ -25,7 +25,7 @@ func (l *Log) MayPick(pos ident.Pos) bool {
 	}
 	v := l.service.view.Load()
 	segment := v.Segment(req.Segment)
-	return segment != nil && !l.service.hasAll(segment) && level.OnlyNewPeers.Open(v.Level)
+	return segment != nil && !l.service.hasAll(segment) && level.NoOldestNodes.Open(v.Level)
 }
 
 // hasAll reports whether this node's volume should have all of a segment's records.

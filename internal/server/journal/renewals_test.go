@@ -36,7 +36,7 @@ func TestASilenceOutlastsATakeoverAndAHandoff(t *testing.T) {
 }
 
 func TestNoSilenceIsCountedUnlessTheReplicasMustKnowEveryRenewal(t *testing.T) {
-	for offered, restarted := range map[level.Level][]string{level.Current: replicas, level.Previous: nil} {
+	for offered, restarted := range map[level.Level][]string{level.Current: replicas, level.Oldest: nil} {
 		withALocker(t, offered, func(w *world, _ *Log, _ time.Time) {
 			w.kill("o0")
 			w.restart(restarted...)

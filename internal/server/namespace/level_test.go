@@ -33,10 +33,10 @@ func TestAShardGoesByTheLevelInItsLog(t *testing.T) {
 	if idle.Raise(level.Current); idle.Header() != nil {
 		t.Error("a request that changes nothing has made a record")
 	}
-	if format := write(level.Current); format != 4 {
+	if format := write(level.Current); format != uint8(level.Current) {
 		t.Errorf("after the upgrade a record has format %d", format)
 	}
-	if format := write(0); format != 4 {
+	if format := write(0); format != uint8(level.Current) {
 		t.Errorf("a later owner that has not heard of the upgrade writes format %d", format)
 	}
 }

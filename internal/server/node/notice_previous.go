@@ -18,7 +18,7 @@ const hurryEvery = 2 * time.Second
 
 // hurryOldOwners has the nodes that may run release 0.3.0 flush again and again while a volume departs, until ctx ends.
 // Those know of no notice and would pace the drain past it, but they do not pace a flush that is asked for.
-// The next release deletes this file, with the gates.
+// This file goes with the gates of level 4.
 func hurryOldOwners(ctx context.Context, leaver ident.Volume, latest func() *config.Config, flush func(context.Context, config.Node)) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -27,7 +27,7 @@ func hurryOldOwners(ctx context.Context, leaver ident.Volume, latest func() *con
 		c := latest()
 		departing := slices.ContainsFunc(c.Nodes, func(n config.Node) bool { return n.Volume == leaver && n.Departing() })
 		for _, owner := range c.Nodes {
-			if !departing || c.Level >= level.Current || owner.Knows >= level.Current || !owner.InService() {
+			if !departing || c.Level >= level.Previous || owner.Knows >= level.Previous || !owner.InService() {
 				continue
 			}
 			if _, asked := busy.LoadOrStore(owner.Boot, true); !asked {

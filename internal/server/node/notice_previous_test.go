@@ -19,8 +19,8 @@ func TestAQuittingNodeHurriesOnlyTheOwnersOfThePreviousRelease(t *testing.T) {
 		leaving bool
 		want    asked
 	}{
-		"during an upgrade":          {level.Previous, true, asked{"old": 3, "silent": 1}},
-		"while the drain is refused": {level.Previous, false, asked{}},
+		"during an upgrade":          {level.Oldest, true, asked{"old": 3, "silent": 1}},
+		"while the drain is refused": {level.Oldest, false, asked{}},
 		"after the upgrade":          {level.Current, true, asked{}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -18,7 +19,7 @@ import (
 
 // restoreFrom gives the site a new bucket, a new credential and empty journals.
 func (s *site) restoreFrom(backup bucket.Bucket) error {
-	source, err := restore.FromStoppedBucket(s.Context(), backup)
+	source, err := restore.Open(s.Context(), backup, "")
 	if err != nil {
 		return err
 	}
@@ -34,7 +35,7 @@ func (s *site) restoreFrom(backup bucket.Bucket) error {
 }
 
 func TestTheStoppedTreeOfEachReleaseIsRestoredAtItsLevel(t *testing.T) {
-	for _, path := range must(filepath.Glob("testdata/*.zip")) {
+	for _, path := range slices.DeleteFunc(must(filepath.Glob("testdata/*.zip")), isBackup) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := unpackTree(t, path)

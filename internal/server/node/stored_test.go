@@ -3,6 +3,7 @@ package node_test
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"flag"
@@ -11,7 +12,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +28,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/fsck"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -45,12 +50,29 @@ type site struct {
 	*testing.T
 	dir    string
 	bucket *bucket.Memory
+	// unflushed keeps packs and runs out of the bucket, so that changes stay in the journals.
+	unflushed atomic.Bool
 
 	net   *simnet.Net
 	nodes []*node.Node
 	inner *fsclient.Client
 	tree  *client.FS
 	admin *admin.Cluster
+}
+
+type nodesBucket struct {
+	*bucket.Memory
+	unflushed *atomic.Bool
+}
+
+var packOrRun = regexp.MustCompile(`^[0-9a-f]{4}-`)
+
+func (b nodesBucket) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	if b.unflushed.Load() && packOrRun.MatchString(key) {
+		<-ctx.Done()
+		return "", ctx.Err()
+	}
+	return b.Memory.Put(ctx, key, data, only)
 }
 
 func (s *site) start(seed uint64) {
@@ -64,8 +86,8 @@ func (s *site) start(seed uint64) {
 	for _, name := range []string{"a", "b", "c"} {
 		addrs = append(addrs, name+":1")
 		s.nodes = append(s.nodes, must(node.Start(s.Context(), node.Options{
-			Name: ident.NodeName(name), Zone: ident.Zone(name), Credential: credential, Bucket: s.bucket, Listen: name + ":1",
-			Journal: volume.Dir(filepath.Join(s.dir, name)), JournalBytes: volume.MinLimit,
+			Name: ident.NodeName(name), Zone: ident.Zone(name), Credential: credential, Bucket: nodesBucket{s.bucket, &s.unflushed}, Listen: name + ":1",
+			Journal: volume.Dir(filepath.Join(s.dir, name)), JournalBytes: volume.MinLimit, NewJobRunner: trees.NewRunner,
 			Network: network.Host(name), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.NewTextHandler(s.Output(), nil)),
 		})))
 	}
@@ -102,7 +124,7 @@ func (s *site) plant(dir string) {
 	check(s.T, s.tree.Remove(dir+"/small3"))
 	check(s.T, s.tree.Chown(dir+"/small4", 1000, 2000))
 	check(s.T, s.tree.Chtimes(dir+"/small5", time.Time{}, time.Unix(1e9, 123456789)))
-	ino := ident.Ino(must(sparse.Stat()).Sys().(*client.Attr).Ino)
+	ino := inoOf(must(sparse.Stat()))
 	check(s.T, s.inner.SetXattr(s.Context(), fsop.User{}, fsop.SetXattr{Ino: ino, Xattr: fsop.Xattr{Name: "user.shot", Value: []byte(dir)}}))
 }
 
@@ -110,14 +132,12 @@ func (s *site) plant(dir string) {
 func (s *site) hold(dir string) {
 	check(s.T, s.tree.WriteFile(dir+"/layered", bytes.Repeat([]byte("a base in a pack "), 16<<10), 0o644))
 	check(s.T, s.admin.Flush(s.Context(), nil))
-	layered := must(s.tree.OpenFile(dir+"/layered", os.O_WRONLY, 0))
-	defer layered.Close()
-	must(layered.WriteAt([]byte("a layer"), 100<<10))
+	s.patch(dir+"/layered", "a layer", 100<<10)
 	check(s.T, s.admin.Flush(s.Context(), nil))
 
 	open := func(path string) *fsclient.File {
 		check(s.T, s.tree.WriteFile(path, []byte(heldBytes), 0o644))
-		return s.inner.Open(ident.Ino(must(s.tree.Stat(path)).Sys().(*client.Attr).Ino))
+		return s.inner.Open(inoOf(must(s.tree.Stat(path))))
 	}
 	locked, removed := open(dir+"/locked"), open(dir+"/removed")
 	check(s.T, locked.TryLock(s.Context(), heldLock))
@@ -146,24 +166,33 @@ func (s *site) checkHeld() {
 	}
 }
 
-// listing is stored with each tree, so what it says of a file must never change.
-func (s *site) listing() string {
+func (s *site) walk(tree fs.FS, visit func(path string, info fs.FileInfo)) {
+	check(s.T, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			visit(path, must(entry.Info()))
+		}
+		return err
+	}))
+}
+
+func (s *site) listing() string { return s.listingOf(s.tree.FS(), s.inner) }
+
+// listingOf takes two views of one tree. A listing is stored with each tree, so what it says of a file must never change.
+func (s *site) listingOf(tree fs.FS, inner fsclient.Tree) string {
 	var lines strings.Builder
-	check(s.T, fs.WalkDir(s.tree.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
-		check(s.T, err)
-		info := must(entry.Info())
+	s.walk(tree, func(path string, info fs.FileInfo) {
 		attr := info.Sys().(*client.Attr)
 		fmt.Fprintf(&lines, "%s %v inode=%d links=%d owner=%d:%d mtime=%d", path, info.Mode(), attr.Ino, attr.Nlink, attr.UID, attr.GID, info.ModTime().UnixNano())
-		if entry.Type().IsRegular() {
-			fmt.Fprintf(&lines, " size=%d sha256=%x", info.Size(), sha256.Sum256(must(s.tree.ReadFile(path))))
-		} else if !entry.IsDir() {
-			fmt.Fprint(&lines, " target=", must(s.tree.Readlink(path)))
+		if info.Mode().IsRegular() {
+			fmt.Fprintf(&lines, " size=%d sha256=%x", info.Size(), sha256.Sum256(must(fs.ReadFile(tree, path))))
+		} else if !info.IsDir() {
+			fmt.Fprint(&lines, " target=", must(fs.ReadLink(tree, path)))
 		}
-		for _, xattr := range must(s.inner.Xattrs(s.Context(), ident.Ino(attr.Ino))) {
+		for _, xattr := range must(inner.Xattrs(s.Context(), inoOf(info))) {
 			fmt.Fprintf(&lines, " %s=%s", xattr.Name, xattr.Value)
 		}
-		return lines.WriteByte('\n')
-	}))
+		lines.WriteByte('\n')
+	})
 	return lines.String()
 }
 
@@ -196,8 +225,13 @@ func storeTrees(t *testing.T) {
 	check(t, admin.Format(t.Context(), s.bucket, 7, 4))
 	check(t, credential(t, 7, creds.Node).Save(filepath.Join(s.dir, "node.pem")))
 	s.start(1)
+	s.govern()
 	s.plant("flushed")
+	s.prepareShow("flushed")
+	s.addShow("flushed")
+	s.saveBackup("testdata/" + *storeAs + "-backup.zip")
 	s.hold("flushed")
+	s.writeNotes(s.dir, "rules", "snapshots", "events")
 	listing := s.listing()
 	check(t, s.admin.Stop(t.Context(), nil))
 	s.crash()
@@ -209,9 +243,12 @@ func storeTrees(t *testing.T) {
 	s.start(2)
 	check(t, s.tree.Mkdir("journaled", 0o750))
 	s.hold("journaled")
+	s.prepareShow("journaled")
+	s.unflushed.Store(true)
+	s.addShow("journaled")
 	s.plant("journaled")
-	patched := must(s.tree.OpenFile("flushed/small9", os.O_WRONLY, 0))
-	must(patched.WriteAt([]byte("a patch on a base in a pack"), 100))
+	s.patch("flushed/small9", "a patch on a base in a pack", 100)
+	s.writeNotes(s.dir, "rules", "snapshots", "events")
 	listing = s.listing()
 	s.crash()
 	s.save("testdata/"+*storeAs+"-crashed.zip", listing)
@@ -241,13 +278,19 @@ func unpackTree(t *testing.T, path string) *site {
 	return s
 }
 
+func isBackup(path string) bool { return strings.HasSuffix(path, "-backup.zip") }
+
 func openTree(t *testing.T, path string) {
 	s := unpackTree(t, path)
+	if isBackup(path) {
+		check(t, s.restoreFrom(s.bucket))
+	}
 	s.start(3)
 	defer s.crash()
 	defer time.AfterFunc(time.Minute, func() { s.inner.Close() }).Stop() // a shard that cannot be read is waited for without end
 	s.checkHeld()
 	s.checkListing()
+	s.checkFeatures()
 	s.plant("new")
 	check(t, s.admin.Flush(t.Context(), nil))
 
@@ -257,8 +300,18 @@ func openTree(t *testing.T, path string) {
 	s.crash()
 	s.start(4)
 	s.expectListing(listing)
+	s.checkFeatures()
+	s.expectSound()
 	if offered := s.config().Offered; offered != level.Current {
 		t.Errorf("the finalized tree offers level %v", offered)
+	}
+}
+
+func (s *site) expectSound() {
+	router := must(s.admin.Router(s.Context()))
+	defer router.Close()
+	if report := must(fsck.Check(s.Context(), fsck.Options{Client: s.admin.Client, Router: router})); len(report.Problems) > 0 {
+		s.Errorf("fsck finds %+v", report.Problems)
 	}
 }
 

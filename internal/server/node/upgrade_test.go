@@ -87,7 +87,7 @@ func TestATreeStaysAtThePreviousLevelUntilItIsFinalized(t *testing.T) {
 		s.start(3)
 		s.plant("new")
 		s.stop()
-		s.expectShardsAt(level.Previous)
+		s.expectShardsAt(level.Oldest)
 
 		s.admin.Client = wire.NewClient(wire.ClientOptions{Network: s.net.Host("operator"), Credential: must(creds.Load(filepath.Join(s.dir, "node.pem")))})
 		defer s.admin.Client.Close()
@@ -102,7 +102,7 @@ func TestATreeStaysAtThePreviousLevelUntilItIsFinalized(t *testing.T) {
 // Were the level lost, a node of the previous release could join, and would drop what the shards have stored since.
 func TestASalvageWithNoConfigurationKeepsTheLevel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, want := range []level.Level{level.Previous, level.Current} {
+		for _, want := range []level.Level{level.Oldest, level.Current} {
 			s := unpackTree(t, "testdata/0.3.0-stopped.zip")
 			if s.start(3); want == level.Current {
 				s.finalize()

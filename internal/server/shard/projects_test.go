@@ -68,7 +68,7 @@ func (w world) du(c *fsclient.Client, top ident.Ino) project.Usage {
 }
 
 func TestATreeOfThePreviousLevelGainsItsTotalsWhileInUse(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 70, Shards: 6, Level: level.Previous}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 70, Shards: 6, Level: level.Oldest}, func(w world) {
 		c := w.client("artist")
 		add := func(i int) {
 			w.write(c, w.create(c, w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "frame", syscall.S_IFREG), 0, noise(1, 100+i))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -199,6 +200,9 @@ func (o accountant) recallAllowances(ctx context.Context, q *quota, id ident.Pro
 // resolveEnded resolves the project's intents whose transactions have ended, since their clients may have their answers.
 // It must not wait for the others: one of their participants may be waiting for the bank.
 func (o accountant) resolveEnded(ctx context.Context, id ident.Project) error {
+	if !level.ExactRecalls.Open(o.host.config.Load().Level) {
+		return nil
+	}
 	var calls errgroup.Group
 	o.mu.Lock()
 	intents := maps.Clone(o.transactions.intents)

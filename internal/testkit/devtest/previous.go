@@ -7,25 +7,28 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
-// previousCommit is release 0.3.0, whose level is level.Previous.
-const previousCommit = "d3706c6"
+// released has the commit of each earlier release that this one runs beside.
+var released = map[level.Level]string{level.Oldest: "d3706c6", level.Previous: "eeab5a3f"}
 
-// PreviousBinary builds the previous release from the repository's history, and returns its path. It skips the test in a
+// ReleasedBinary builds the release of a level from the repository's history, and returns its path. It skips the test in a
 // copy of the source that lacks that history.
-func PreviousBinary(t testing.TB) string {
+func ReleasedBinary(t testing.TB, of level.Level) string {
 	t.Helper()
+	commit := released[of]
 	root, err := exec.Command("git", "rev-parse", "--show-toplevel").Output()
 	git := func(args ...string) *exec.Cmd {
 		return exec.Command("git", append([]string{"-C", strings.TrimSpace(string(root))}, args...)...)
 	}
-	if err != nil || git("cat-file", "-e", previousCommit+"^{commit}").Run() != nil {
-		t.Skipf("the previous release is built from commit %s, which git cannot find here: use a full clone", previousCommit)
+	if err != nil || git("cat-file", "-e", commit+"^{commit}").Run() != nil {
+		t.Skipf("that release is built from commit %s, which git cannot find here: use a full clone", commit)
 	}
-	archive, err := git("archive", previousCommit).Output()
+	archive, err := git("archive", commit).Output()
 	if err != nil {
-		t.Fatalf("git archive %s: %v", previousCommit, err)
+		t.Fatalf("git archive %s: %v", commit, err)
 	}
 	dir := t.TempDir()
 	unpack, build := exec.Command("tar", "-x"), exec.Command("go", "build", "-buildvcs=false", "-trimpath", "./cmd/shoal")

@@ -36,9 +36,9 @@ func TestANewTreeHasTheCurrentLevel(t *testing.T) {
 }
 
 func TestFinalizingUnderLoad(t *testing.T) {
-	simulateAt(t, level.Previous, 3, func(w *world) {
+	simulateAt(t, level.Oldest, 3, func(w *world) {
 		w.within(time.Second, "growing", func() { w.check(w.Scale(w.ctx, 4)) })
-		w.expectLevel(level.Previous)
+		w.expectLevel(level.Oldest)
 		w.within(time.Second, "finalizing", func() { w.check(w.Finalize(w.ctx)) })
 		w.expectLevel(level.Current)
 		w.check(w.Finalize(w.ctx))
@@ -47,11 +47,11 @@ func TestFinalizingUnderLoad(t *testing.T) {
 }
 
 func TestFinalizingLater(t *testing.T) {
-	simulateAt(t, level.Previous, 3, func(w *world) {
+	simulateAt(t, level.Oldest, 3, func(w *world) {
 		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(5*time.Second), nil))
 		w.check(w.Admin().FinalizeAt(w.ctx, time.Time{}, nil))
 		time.Sleep(10 * time.Second)
-		w.expectLevel(level.Previous)
+		w.expectLevel(level.Oldest)
 
 		due := time.Now().Add(10 * time.Second)
 		w.check(w.Admin().FinalizeAt(w.ctx, due, nil))
@@ -75,7 +75,7 @@ func TestNoNodeGivesThePreviousReleaseAFinalizedConfiguration(t *testing.T) {
 }
 
 func oldCommandFetches(t *testing.T) (fetched bool) {
-	simulateAt(t, level.Previous, 3, func(w *world) {
+	simulateAt(t, level.Oldest, 3, func(w *world) {
 		var conns []*tls.Conn
 		for _, addr := range w.Addrs() {
 			raw, err := w.Net.Host("old").Dial(w.ctx, addr)

@@ -76,7 +76,7 @@ func TestSpotNodesDrainAndStopLikeOthers(t *testing.T) {
 
 func TestASpotNodeIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
-	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, FirstSpot: 3, Level: level.Previous}, func(w world) {
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, FirstSpot: 3, Level: level.Oldest}, func(w world) {
 		w.Grow(4)
 		if _, err := w.Node("n3"); !errors.Is(err, level.ErrNotFinalized) {
 			w.Errorf("the spot node's start gave %v", err)

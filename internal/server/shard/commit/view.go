@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
@@ -73,7 +74,7 @@ func (p *Pipeline) visibleTo(ctx context.Context, arrived clock.Instant) namespa
 	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
 	return namespace.View{
 		Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt,
-		BarsACLs: wire.IsOld(ctx), LastMark: p.summary.LastMark, Together: tier.Together,
+		BarsACLs: wire.CallerLevel(ctx) < level.Previous, LastMark: p.summary.LastMark, Together: tier.Together,
 	}
 }
 
