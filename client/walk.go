@@ -36,6 +36,7 @@ type target struct {
 type walk struct {
 	*FS
 	symlinks int
+	inLink   bool // It is set while the names come from a link's target.
 }
 
 // placeOf resolves all of a path but its last name.
@@ -69,6 +70,8 @@ func (w *walk) place(dir ident.Ino, path string) (place, error) {
 		return place{}, syscall.ENAMETOOLONG
 	case strings.IndexByte(path, 0) >= 0:
 		return place{}, syscall.EINVAL
+	case path[0] == '/' && w.isInProjectsLink():
+		return place{}, syscall.ENOENT
 	case path[0] == '/':
 		dir = w.client.Facts().Root
 	}
@@ -102,8 +105,16 @@ func (w *walk) resolve(dir ident.Ino, path string, follow bool) (target, error) 
 	return w.follow(at, follow)
 }
 
+// isInProjectsLink reports whether the names come from a link, and the root is only a project's top. To everybody else,
+// an absolute target or one that climbs above that top means a place outside the project.
+func (w *walk) isInProjectsLink() bool { return w.inLink && w.client.Facts().Root != ident.Root }
+
 func (w *walk) follow(at place, follow bool) (target, error) {
+	defer func(was bool) { w.inLink = was }(w.inLink)
 	for {
+		if at.name == ".." && at.dir == w.client.Facts().Root && w.isInProjectsLink() {
+			return target{}, syscall.ENOENT
+		}
 		t, err := w.lookup(at)
 		if err != nil || t.Ino == 0 {
 			return t, err
@@ -121,6 +132,7 @@ func (w *walk) follow(at place, follow bool) (target, error) {
 		if err != nil {
 			return target{}, err
 		}
+		w.inLink = true
 		if at, err = w.place(at.dir, link.Target); err != nil {
 			return target{}, err
 		}

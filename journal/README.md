@@ -164,6 +164,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 | A | Appends, and the size that the kernel has for a file |
 | B | Outages and throttling of the bucket |
 | C | The Go client |
+| D | Commands that remove, clone, freeze and repair |
 | E | Membership: joins, drains, stops and the planner |
 | J | The journal and its disks |
 | K | A mount's processes, and calls that outlive them or their callers |

@@ -9,23 +9,29 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
+// cloneTries is how often the clone of a file is begun, if its shard does not keep the version for long enough.
+const cloneTries = 8
+
 // Clone makes a regular file that shares the bytes of one version of another. The name appears only once the file is whole.
+// It fails with EBUSY if each version is gone before it has been cloned.
 func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop.Attr, error) {
 	if !level.Snapshots.Open(c.Level()) {
 		return fsop.Attr{}, syscall.EOPNOTSUPP
 	}
-	result, err := c.change(ctx, &fsop.Change{User: user, Clone: &op}, nil)
-	if err != nil || result.Attr.Nlink > 0 {
-		return result.Attr, err
+	for range cloneTries {
+		result, err := c.change(ctx, &fsop.Change{User: user, Clone: &op}, nil)
+		if err != nil || result.Attr.Nlink > 0 {
+			return result.Attr, err
+		}
+		made, err := c.finishClone(ctx, user, op, result)
+		if err != nil && result.Attr.Project != 0 {
+			c.refund(result.Attr.Ino)
+		}
+		if !errors.Is(err, syscall.EBUSY) {
+			return made, err
+		}
 	}
-	made, err := c.finishClone(ctx, user, op, result)
-	if err != nil && result.Attr.Project != 0 {
-		c.refund(result.Attr.Ino)
-	}
-	if errors.Is(err, syscall.EBUSY) { // The source's version is gone.
-		return c.Clone(ctx, user, op)
-	}
-	return made, err
+	return fsop.Attr{}, syscall.EBUSY
 }
 
 // finishClone fills and names a clone that was begun without a name.

@@ -23,39 +23,42 @@ const walkers = 64
 // owns it all. A directory is fixed before it is listed, so nothing can be added behind the walk, and a call that was cut short
 // can be repeated. An error about one inode is an *fs.PathError with its path from the top.
 func (c *Client) MakeImmutable(ctx context.Context, user fsop.User, top ident.Ino) error {
-	if err := level.Immutable.Check(c.Level()); err != nil {
-		return err
-	}
-	fixityOf := func(ino ident.Ino) fsop.Fixity {
+	return c.fixTree(ctx, user, top, func(ino ident.Ino) fsop.Fixity {
 		if ino == top {
 			return fsop.FixedContents
 		}
 		return fsop.FixedContents | fsop.FixedAttrs
-	}
-	if user.UID != 0 || c.facts.SquashRoot {
-		err := c.walk(ctx, top, true, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
-			inode, _, err := c.Stat(ctx, ino)
-			if err == nil && fixityOf(ino)&^inode.Fixed != 0 && !user.Owns(&inode.Attr) {
-				err = syscall.EPERM
-			}
-			return inode.Attr, err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return c.fixTree(ctx, user, top, fixityOf)
+	})
 }
 
 // MakeImmutableWhenReadOnly gives fsop.WhenReadOnly to a tree, as MakeImmutable gives the rest.
 func (c *Client) MakeImmutableWhenReadOnly(ctx context.Context, user fsop.User, top ident.Ino) error {
-	if err := level.Immutable.Check(c.Level()); err != nil {
-		return err
-	}
 	return c.fixTree(ctx, user, top, func(ident.Ino) fsop.Fixity { return fsop.WhenReadOnly })
 }
 
+// checkFixable makes the checks that the owners will, before anything is done that cannot be undone.
+func (c *Client) checkFixable(ctx context.Context, user fsop.User, top ident.Ino, fixityOf func(ident.Ino) fsop.Fixity) error {
+	if c.facts.SquashRoot {
+		user = user.Squashed()
+	}
+	if top == c.facts.Root {
+		return syscall.EINVAL
+	} else if err := level.Immutable.Check(c.Level()); err != nil || user.UID == 0 {
+		return err
+	}
+	return c.walk(ctx, top, true, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+		inode, _, err := c.Stat(ctx, ino)
+		if err == nil && fixityOf(ino)&^inode.Fixed != 0 && !user.Owns(&inode.Attr) {
+			err = syscall.EPERM
+		}
+		return inode.Attr, err
+	})
+}
+
 func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fixityOf func(ident.Ino) fsop.Fixity) error {
+	if err := c.checkFixable(ctx, user, top, fixityOf); err != nil {
+		return err
+	}
 	var mu sync.Mutex
 	newest := map[ident.Shard]fsop.Attr{}
 	err := c.walk(ctx, top, false, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {

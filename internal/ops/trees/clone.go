@@ -95,14 +95,14 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 		_, err = c.copyFile(ctx, inode, dir, name)
 	}
 	if c.snapshot == 0 && from.dir != nil && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
-		if _, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) {
+		if now, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) || again == nil && now.Nlink == 0 {
 			err = c.copySuccessor(ctx, from, dir, name)
 		}
 	}
 	return from.fail("clone", err)
 }
 
-// copySuccessor takes an entry that has been purged since it was listed, and clones whatever has that name now.
+// copySuccessor takes an entry that has been removed since it was listed, and clones whatever has that name now.
 func (c *cloning) copySuccessor(ctx context.Context, gone place, dir ident.Ino, name string) error {
 	found, err := c.source.Lookup(ctx, gone.dir.Ino, gone.Name)
 	if err != nil || found.Ino == 0 || found.Ino == gone.Ino {

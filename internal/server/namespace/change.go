@@ -37,12 +37,21 @@ type Request struct {
 	Draws bool
 	// Flushed is set once the source of a Clone has been flushed for it.
 	Flushed bool
-	// marked is the version of that source for which the request has made a private mark, or zero.
+	// marked is the position of the private mark that the request has made for that source, or zero.
 	marked ident.Pos
 	// By is set if the change IsAudited, and the audit log is on.
 	By *event.Actor
 	// Confined is the project of the sender's credential, or zero.
 	Confined ident.Project
+}
+
+// Opener returns the client that may have open what the change makes, or zero for the runner of a job. A runner does not poll,
+// so a node that waited to hear from it would take it for a dead worker.
+func (r *Request) Opener() ident.Client {
+	if r.For != nil {
+		return 0
+	}
+	return r.Ticket.Client
 }
 
 // Outcome is what became of a Request: an answer, or a Plan that needs other shards.

@@ -31,7 +31,7 @@ type indexedChunk struct {
 
 // clone carries out a fsop.Clone.
 func (t *Txn) clone(req *Request) (fsop.Result, error) {
-	mark, err := t.privateMark(fsop.FileVersion{Ino: req.Clone.From, Version: cmp.Or(req.Clone.Version, req.marked)})
+	mark, err := t.privateMark(req)
 	if err != nil {
 		return fsop.Result{}, err
 	}
@@ -65,8 +65,9 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 	if mark != nil && size == from.Size {
 		t.spendMark(mark)
 	}
+	mtime := node.Mtime
 	t.touchData(&node)
-	node.Size, node.Atime, node.Mtime = size, from.Atime, from.Mtime
+	node.Size, node.Mtime = size, mtime
 	t.putInode(&node)
 	return fsop.Result{Attr: node.Attr, Offset: from.Size, Token: from.DataVersion}, nil
 }
@@ -135,6 +136,7 @@ func (t *Txn) bearClone(req *Request, source View, from *inode, whole bool) (ino
 		return inode{}, err
 	}
 	node, _, err := get[inode](t.Map, inodeKey(steps[0].Ino))
+	node.Atime, node.Mtime = from.Atime, from.Mtime
 	all, xattrsErr := source.Xattrs(&from.Attr)
 	if all = req.User.Copies(&from.Attr, &node.Attr, all); len(all) > 0 {
 		node.HasXattrs = true

@@ -29,7 +29,7 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	case !level.Immutable.Open(t.Level()):
 		err = syscall.EOPNOTSUPP
 	case add != 0 && add != fsop.WhenReadOnly && add&^fsop.FixedAttrs != fsop.FixedContents,
-		add&fsop.FixedContents != 0 && node.Parent == node.Ino:
+		add != 0 && (node.Parent == node.Ino || node.Ino == req.Confined.Top()):
 		err = syscall.EINVAL
 	case add&^node.Fixed != 0 && !req.User.Owns(&node.Attr):
 		err = syscall.EPERM

@@ -216,6 +216,9 @@ func (v View) PreviewPurge(through ident.Pos, aside *Aside, failed func(error)) 
 	}
 }
 
+// purgeBytes ends a batch well before its record is too large. Each orphan can add the past row of its extended attributes.
+const purgeBytes = 1 << 20
+
 // Purge removes a batch of the orphans queued at or before through. Those kept since go back in the queue, as of then,
 // and so do those that stay for silent users. It reports whether there may be more.
 func (t *Txn) Purge(through ident.Pos, users Users) (more bool, err error) {
@@ -246,7 +249,7 @@ func (t *Txn) PurgeExcept(through ident.Pos, users Users, aside *Aside) (more bo
 		}
 		t.delete(queued)
 		t.Summary.Orphans--
-		if maxRecordKeys.Exceeded(len(t.draft.writes)) {
+		if maxRecordKeys.Exceeded(len(t.draft.writes)) || t.draft.bytes > purgeBytes {
 			return true, nil
 		}
 	}

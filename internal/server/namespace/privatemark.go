@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -31,20 +32,27 @@ func (m *Mark) key() string {
 
 // markForClone makes the record a private mark, from which the request's next try will read.
 func (t *Txn) markForClone(req *Request, file *inode) error {
-	req.marked = file.DataVersion
+	if file.Nlink == 0 { // No mark keeps its bytes.
+		return syscall.ESTALE
+	}
+	req.marked = t.pos
 	t.putMark(&Mark{Number: t.Summary.Attempt, For: fsop.FileVersion{Ino: file.Ino, Version: file.DataVersion}})
 	t.Summary.PrivateMarks++
 	return ErrUnfinished
 }
 
-// privateMark returns one that is in use for a version, or nil.
-func (t *Txn) privateMark(of fsop.FileVersion) (*Mark, error) {
-	if of.Version == 0 {
+// privateMark returns the one from which a request is to read, or nil. A clone's first request takes the source's attributes, so
+// only its own mark is new enough. The later ones take only bytes, which every mark of that version has alike.
+func (t *Txn) privateMark(req *Request) (*Mark, error) {
+	if req.Clone.Version == 0 && req.marked == 0 {
 		return nil, nil
 	}
+	of := fsop.FileVersion{Ino: req.Clone.From, Version: req.Clone.Version}
 	marks, err := t.Marks()
-	if i := slices.IndexFunc(marks, func(m Mark) bool { return m.For == of && m.At != 0 && !m.Dropped }); i >= 0 {
-		return &marks[i], err
+	for i, m := range slices.Backward(marks) {
+		if (m.Pos == req.marked || m.For == of) && m.At != 0 && !m.Dropped {
+			return &marks[i], err
+		}
 	}
 	return nil, err
 }

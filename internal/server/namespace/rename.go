@@ -94,12 +94,17 @@ func (p *planner) move(from, to *place) (Step, error) {
 		return step, err
 	}
 	step.Links.Owner = from.owner
-	if err := p.mayChange(to); err != nil || !reparents || p.user.Privileged() {
+	leavesPublishing := from.passesFixityOn() && !to.passesFixityOn()
+	if err := p.mayChange(to); err != nil || !reparents || p.user.Privileged() && !leavesPublishing {
 		return step, err
 	}
 	moved, err := p.learn(Question{Ino: from.entry.Ino})
-	if err == nil && !p.user.May(&moved.Attr, unix.W_OK) { // its ".." changes
-		return step, syscall.EACCES
+	switch {
+	case err != nil:
+	case !p.user.May(&moved.Attr, unix.W_OK): // its ".." changes
+		err = syscall.EACCES
+	case leavesPublishing && !moved.Attr.IsImmutable(): // All that is below it would keep fsop.WhenReadOnly, which a copy does not.
+		err = syscall.EXDEV
 	}
 	return step, err
 }

@@ -32,7 +32,11 @@ func (v View) Snapshot(number ident.Epoch) (Snapshot, error) {
 
 func (v View) at(mark *Mark) Snapshot {
 	rows := &snapshotMap{v.Map, mark}
-	return Snapshot{View{Map: rows, Together: v.Together, past: true}, rows}
+	past := View{Map: rows, Together: v.Together, past: true}
+	if mark.IsPrivate() { // It is filed under the version that the live file showed.
+		past.SalvagedAt = v.SalvagedAt
+	}
+	return Snapshot{past, rows}
 }
 
 // Entries returns some of a folder's entries with a cookie above after, and the cookie to go on from, or zero at the end.

@@ -75,7 +75,7 @@ func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
 func (t *Txn) Confirm(steps []Step) error {
 	for _, step := range steps {
 		if step.Entry != nil {
-			if _, err := t.confirmEntry(step.Ino, step.Entry); err != nil {
+			if err := t.confirmEntry(step.Ino, step.Entry); err != nil {
 				return err
 			}
 		}
@@ -83,12 +83,12 @@ func (t *Txn) Confirm(steps []Step) error {
 	return nil
 }
 
-func (t *Txn) confirmEntry(dir ident.Ino, step *EntryStep) (fsop.Attr, error) {
+func (t *Txn) confirmEntry(dir ident.Ino, step *EntryStep) error {
 	attr, entry, err := t.Lookup(dir, step.Name)
 	if err == nil && (entry != step.Was || accessOf(&attr) != step.Access || attr.Nlink == 0) {
 		err = ErrRaced
 	}
-	return attr, err
+	return err
 }
 
 // CreateRoot is the first record of shard 0. Like /tmp, the root is open to all until its owner says otherwise.
@@ -122,15 +122,17 @@ func (step *EntryStep) onlyConfirms() bool { return step.Becomes == step.Was }
 // setEntry needs only its own name and the directory's permissions, so intents on different names can share a
 // directory: what they do to its times and link count commutes.
 func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
-	attr, err := t.confirmEntry(ino, step)
-	if err != nil {
+	if err := t.confirmEntry(ino, step); err != nil {
 		return err
 	}
 	t.outdate(fsop.NameKey(ino, step.Name))
 	if step.onlyConfirms() { // it still holds the name
 		return nil
 	}
-	dir := inode{Attr: attr}
+	dir, err := t.inode(fsop.AccessKey(ino))
+	if err != nil {
+		return err
+	}
 	if step.Was.Type == syscall.S_IFDIR {
 		dir.Nlink--
 	}

@@ -73,6 +73,7 @@ type draft struct {
 	writes []write
 	index  map[string]int // of writes, once there are more than fit in room
 	room   [8]write
+	bytes  int // of all the values that have been set
 }
 
 func (d *draft) find(key string) int {
@@ -93,6 +94,7 @@ func (d *draft) Get(key string) ([]byte, error) {
 }
 
 func (d *draft) set(key string, value []byte) {
+	d.bytes += len(value)
 	if i := d.find(key); i >= 0 {
 		d.writes[i].Value = value
 		return

@@ -161,7 +161,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	}
 	// No lease shows that a maker or a writer has the file open.
 	if made := answer.Result.Attr.Ino; made != 0 && made.Shard() == o.id && (req.Create != nil && !req.CreatesWhole() || req.Write != nil) {
-		o.leases.NoteOpen(req.Ticket.Client, []ident.Ino{made})
+		o.leases.NoteOpen(req.Opener(), []ident.Ino{made})
 	}
 	contended := o.host.foreground.note(req.Change, o.host.Clock.Now())
 	finish := func(err error) {

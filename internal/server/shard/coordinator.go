@@ -127,7 +127,7 @@ func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *
 	replies := make([]prepareReply, len(shards))
 	for i, shard := range shards {
 		group.Go(func() error {
-			reply, err := ask(voting, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: decision.Tx, Steps: plan.On(shard), Client: req.Ticket.Client, Since: req.Since})
+			reply, err := ask(voting, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: decision.Tx, Steps: plan.On(shard), Client: req.Opener(), Since: req.Since})
 			if err == nil {
 				replies[i], decision.Votes[i] = *reply, reply.Vote
 			}

@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func TestARefusedCallMakesNothingImmutable(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		artist := b.WithUser(client.User{UID: 1000, GID: 1000})
+		nobody := b.WithUser(client.User{UID: 65534, GID: 65534})
+		expect(t, errors.Join(
+			artist.MkdirAll("reef/sub", 0o755), artist.WriteFile("reef/wood", nil, 0o444), a.WriteFile("reef/sub/roots", nil, 0o644),
+			nobody.MkdirAll("drop/sub", 0o755), nobody.WriteFile("drop/wood", nil, 0o444), a.WriteFile("drop/sub/roots", nil, 0o644),
+			a.Symlink("reef", "latest"),
+		), nil)
+		vendor := dialAs(t, cluster, vendorOf(t, cluster, "reef"))
+		defer vendor.Close()
+		squashed := dialAs(t, cluster, creds.Identity{Name: "squashed", Role: creds.Client, SquashRoot: true})
+		defer squashed.Close()
+		for _, fix := range []func(*client.FS, string) error{(*client.FS).MakeImmutableWhenReadOnly, (*client.FS).MakeImmutable} {
+			for i, refused := range []struct {
+				by   *client.FS
+				path string
+				with error
+			}{
+				{artist, "reef", syscall.EPERM},
+				{squashed, "drop", syscall.EPERM},
+				{a, "/", syscall.EINVAL},
+				{a, "reef/..", syscall.EINVAL},
+				{vendor, "/", syscall.EINVAL},
+				{a, "latest", syscall.ELOOP},
+				{a, "latest/", syscall.ELOOP},
+				{a, "latest/././/", syscall.ELOOP},
+			} {
+				if err := fix(refused.by, refused.path); !errors.Is(err, refused.with) || isImmutable(a, "reef/wood") || isImmutable(a, "drop/wood") {
+					t.Errorf("call %d gives %v, and should have changed nothing and given %v", i, err, refused.with)
+				}
+			}
+		}
+		expect(t, errors.Join(a.WriteFile("reef/later", nil, 0o444), a.Truncate("reef/later", 1)), nil)
+	})
+}
+
+func TestAFolderLeavesAFolderForPublishingOnlyAsACopy(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, _ *client.FS) {
+		expect(t, errors.Join(a.MkdirAll("textures/old", 0o755), a.Mkdir("work", 0o755), a.MakeImmutableWhenReadOnly("textures")), nil)
+		expect(t, errors.Join(a.Mkdir("textures/rock", 0o755), a.Mkdir("textures/final", 0o755), a.MakeImmutable("textures/final")), nil)
+		expect(t, a.Rename("textures/rock", "work/rock"), syscall.EXDEV)
+		expect(t, a.Rename("textures/old", "work/old"), syscall.EXDEV)
+		expect(t, a.Rename("textures/rock", "textures/old/rock"), nil)
+		expect(t, a.Rename("textures/final", "work/final"), nil)
+		expect(t, a.Rename("textures", "work/textures"), nil)
+	})
+}
