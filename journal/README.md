@@ -101,6 +101,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Salvage](salvage.md). How does a shard return to service after it has lost two zones?
 - [What a salvage must tell, and to whom](what-a-salvage-must-tell.md). How does everybody whose changes were lost come to hear of it?
 - [One bad reply, and one lost request](one-bad-reply.md). What happens when a single exchange with the store is spoilt?
+- [Backups take turns](backups-take-turns.md). How can a prune be safe beside a backup that has paused?
 - [Restoring to a new prefix](restore.md). Why can a backup not be copied over the bucket?
 
 ## The mount

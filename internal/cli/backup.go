@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -39,7 +38,9 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			from := source.bucket
 			to.Endpoint, to.Region = cmp.Or(to.Endpoint, from.Endpoint), cmp.Or(to.Region, from.Region)
-			to.InstanceRole, to.Encryption = from.InstanceRole, from.Encryption
+			if to.InstanceRole = from.InstanceRole; to.Encryption == (s3bucket.Encryption{}) && !list {
+				to.Encryption = encryptionOfBackups(cmd, from.Encryption)
+			}
 			if from.URL != "" && s3bucket.Nested(from.URL, to.URL) && from.Endpoint == to.Endpoint {
 				return fmt.Errorf("%s and %s overlap, so nothing was changed: give --to another bucket", from.URL, to.URL)
 			}
@@ -89,6 +90,8 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 	flags.StringVar(&to.Endpoint, "to-endpoint", "", "the `URL` of the target's S3 server, if it is not that of --endpoint")
 	flags.StringVar(&to.Region, "to-region", "", "the target's `region`, if it is not that of --region")
 	flags.StringVar(&to.Profile, "to-profile", "", "the `profile` in the AWS files that has the target's keys, if they are not those of --bucket")
+	flags.StringVar(&to.Encryption.Method, "to-sse", "", "the `method` by which the target is to encrypt each object, if it is not that of --sse")
+	flags.StringVar(&to.Encryption.Key, "to-sse-key", "", "the `ID` or ARN of the target's KMS key; that of --sse-key is not used there")
 	flags.StringVar((*string)(&to.Class), "storage-class", "", "the `class` for files' data in the target, as for a node")
 	flags.StringVar(&o.Snapshot, "snapshot", "", "the `name` of a snapshot to copy, in place of a new one")
 	flags.UintVar(&keep, "keep", 0, "afterwards delete all but this many of the newest backups; 0 deletes none")
@@ -97,11 +100,20 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 	return addTimeout(source.forAdmin(cmd), 0)
 }
 
+// encryptionOfBackups never has the tree's own key, since backups must outlast that.
+func encryptionOfBackups(cmd *cobra.Command, tree s3bucket.Encryption) s3bucket.Encryption {
+	if tree.Key == "" {
+		return tree
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "The backup is encrypted as its bucket's default says, and not with --sse-key. Give --to-sse-key to choose a key for it.")
+	return s3bucket.Encryption{}
+}
+
 // checkOutsideTree looks for the cluster's own configuration above a target.
 func checkOutsideTree(ctx context.Context, cluster *admin.Cluster, to s3bucket.Options) error {
 	own, err := cluster.Config(ctx)
-	for above := to; err == nil && strings.Count(above.URL, "/") > len("//"); {
-		if above.URL = above.URL[:strings.LastIndex(above.URL, "/")]; holds(ctx, above, own.Cluster) {
+	for _, above := range placesAbove(to) {
+		if err == nil && holds(ctx, above, own.Cluster) {
 			return fmt.Errorf("%s and %s overlap, so nothing was changed: give --to another bucket", above.URL, to.URL)
 		}
 	}

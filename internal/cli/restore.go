@@ -41,6 +41,9 @@ command to go on after an interruption. Then start nodes with empty journal fold
 				if o.Source, o.Target, err = openForRestore(ctx, from, to, name); err != nil {
 					return err
 				}
+				if err := checkNotNested(ctx, to); err != nil {
+					return err
+				}
 				o.Progress = func(now restore.Progress) {
 					last = now
 					show(describeRestore(now))

@@ -16,6 +16,8 @@ type Range struct{ Offset, Length int64 }
 type Object struct {
 	Key  string
 	Size int64
+	// Archived is set if its class is one from which it must be thawed before it can be read.
+	Archived bool
 }
 
 // Errors that callers tell apart. After any other error a Put or Delete may have happened, or may still happen.

@@ -255,7 +255,8 @@ func (m *Memory) List(ctx context.Context, prefix, after string) (page []Object,
 				return false
 			}
 			if more = len(page) == limit; !more {
-				page = append(page, Object{key, int64(len(object.data))})
+				ending := m.options.ArchivedEnding
+				page = append(page, Object{key, int64(len(object.data)), ending != "" && bytes.HasSuffix(object.data, []byte(ending))})
 			}
 			return !more
 		})

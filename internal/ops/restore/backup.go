@@ -30,6 +30,10 @@ const mostPins = 20
 // tidyTimeout bounds the deletion of a snapshot whose backup has failed.
 const tidyTimeout = 5 * time.Second
 
+// ErrUnrepaired means that a snapshot may have the names that a salvage has left wrong. A backup lacks what it takes to mend those.
+var ErrUnrepaired = errors.New("the snapshot is from between a salvage and its repair, so no backup was made: " +
+	"run `shoal fsck --repair` if you have not, and back up a snapshot from after that")
+
 // BackupOptions describes a backup of a running cluster.
 type BackupOptions struct {
 	Cluster *admin.Cluster // It has its Bucket.
@@ -63,6 +67,10 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
+	t, err := v.takeTurn(ctx)
+	if err != nil {
+		return "", err
+	}
 	// A snapshot of this name is from a backup that was killed. If that backup still runs instead, this one takes its place.
 	temporary := fmt.Sprintf("backup-%08x", v.ID)
 	if o.Snapshot != temporary {
@@ -85,16 +93,19 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 			_ = o.Cluster.DeleteSnapshots(ctx, own, o.Waiting) // Otherwise the next backup does.
 		}()
 	}
-	c, err := o.copySnapshot(ctx)
+	copying, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go t.watch(copying, end)
+	c, err := o.copySnapshot(copying, t)
+	if err != nil && t.isOver(ctx) {
+		err = ErrOvertaken
+	}
 	if err != nil {
 		return "", err
 	}
 	taken := c.Taken
-	if err := v.redate(ctx, c); err != nil {
+	if err := v.commit(ctx, t, c); err != nil {
 		return "", err
-	}
-	if err := v.write(ctx, keptPrefix, c); err != nil {
-		return "", fmt.Errorf("storing the catalog: %w", err)
 	}
 	return c.name(), o.Cluster.NoteBackup(ctx, taken, o.Waiting)
 }
@@ -109,7 +120,7 @@ func (o BackupOptions) deleteSnapshot(ctx context.Context, name string) error {
 	return o.Cluster.DeleteSnapshots(ctx, numbers, o.Waiting)
 }
 
-func (o BackupOptions) copySnapshot(ctx context.Context) (*catalog, error) {
+func (o BackupOptions) copySnapshot(ctx context.Context, t *turn) (*catalog, error) {
 	tree, err := admin.Config(ctx, o.Cluster.Bucket)
 	if err != nil {
 		return nil, err
@@ -118,6 +129,9 @@ func (o BackupOptions) copySnapshot(ctx context.Context) (*catalog, error) {
 	if snapshot == nil || snapshot.Incomplete {
 		return nil, namespace.ErrNoSnapshot
 	}
+	if snapshot.Unrepaired || tree.Unrepaired != 0 && tree.Unrepaired < snapshot.Number {
+		return nil, ErrUnrepaired
+	}
 	router, err := o.Cluster.Router(ctx)
 	if err != nil {
 		return nil, err
@@ -125,7 +139,7 @@ func (o BackupOptions) copySnapshot(ctx context.Context) (*catalog, error) {
 	defer router.Close()
 
 	source := &Source{bucket: readOnly{o.Cluster.Bucket}, snapshot: snapshot.Number, shards: make([]config.Checkpoint, len(tree.Shards))}
-	b := backup{Options{Source: source, Target: o.Target, Random: o.Random, Log: o.Log, Progress: o.Progress, verify: o.Verify}.newPlan(), router, o.Cluster.Client}
+	b := backup{Options{Source: source, Target: unarchived{o.Target}, Random: o.Random, Log: o.Log, Progress: o.Progress}.newPlan(), router, o.Cluster.Client, t, o.Verify}
 	shards, running := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	for id := range ident.Shard(len(source.shards)) {
@@ -154,6 +168,8 @@ type backup struct {
 	*Plan
 	router *route.Router
 	client *wire.Client
+	turn   *turn
+	verify bool
 }
 
 func (b backup) pin(ctx context.Context, id ident.Shard, flush bool) (*config.Checkpoint, error) {
@@ -177,18 +193,18 @@ func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoin
 		}
 		s := b.newShard(id)
 		s.checkpoint = *pinned
-		if err = s.backUp(ctx); err == nil || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
+		if err = b.backUp(ctx, s); err == nil || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
 			return s.checkpoint, err
 		}
 		failure = err.Error()
 	}
 }
 
-func (s *shard) backUp(ctx context.Context) error {
+func (b backup) backUp(ctx context.Context, s *shard) error {
 	var counted Progress
 	err := s.withInventory(ctx, func(needs *inventory) error {
 		counted = s.count(needs)
-		_, err := s.copyObjects(ctx, needs)
+		_, err := s.copyObjects(ctx, needs, b.send)
 		return err
 	})
 	if flaws := s.plan.takeFlaws(s.id); err == nil && len(flaws) > 0 {

@@ -21,7 +21,9 @@ import (
 // A vault is a prefix that holds the backups of one tree. They share its packs and runs, which have the keys that they have
 // in the tree's bucket. It has no configuration, so no node can start on it.
 const (
-	vaultKey = "backup/tree"
+	vaultKey = config.BackupsKey
+	// barKey keeps the formats and salvages of earlier releases out, which take it for the claim of a restore.
+	barKey = config.RestoringKey + ".backups"
 	// A backup exists once its catalog is under keptPrefix. That moves to expiredPrefix while its objects are deleted.
 	keptPrefix, expiredPrefix = "backup/kept/", "backup/expired/"
 
@@ -30,6 +32,8 @@ const (
 
 // errNoVault means that `shoal backup` has never written to a prefix.
 var errNoVault = errors.New("`shoal backup` has stored nothing there")
+
+var errDamaged = errors.New("it is damaged")
 
 // vault is such a prefix. Its exported fields are what vaultKey holds.
 type vault struct {
@@ -51,12 +55,38 @@ type catalog struct {
 	Level             level.Level
 	Policy            config.Policy
 	Schedule          []config.Series
+	// Write is new in each PUT under keptPrefix, so that the ETag is too.
+	Write uint64
+
+	// These are of the object from which it was read.
+	key       string
+	unchanged bucket.Condition
 }
 
-// summedCatalog is a catalog as it is stored.
-type summedCatalog struct {
-	Sum     uint64          `json:"sum,string"`
-	Catalog json.RawMessage `json:"catalog"`
+// summed is a catalog, or the state of the turn, as it is stored.
+type summed struct {
+	Sum   uint64          `json:"sum,string"`
+	Plain json.RawMessage `json:"catalog"`
+}
+
+func encodeSummed(value any) []byte {
+	plain, _ := json.Marshal(value) // Plain fields cannot fail.
+	object, _ := json.Marshal(summed{xxh3.Hash(plain), plain})
+	return object
+}
+
+// readSummed returns the object as it is stored too, and the condition on which to replace it.
+func (v *vault) readSummed(ctx context.Context, key string, value any) (object []byte, unchanged bucket.Condition, _ error) {
+	for range bucket.ReadsOfDamage {
+		object, etag, err := v.store.Get(ctx, key)
+		if err != nil {
+			return nil, bucket.IfAbsent, err
+		}
+		if stored := new(summed); json.Unmarshal(object, stored) == nil && xxh3.Hash(stored.Plain) == stored.Sum {
+			return object, bucket.IfMatch(etag), json.Unmarshal(stored.Plain, value)
+		}
+	}
+	return nil, "", errDamaged
 }
 
 // name sorts as the snapshots were taken.
@@ -95,7 +125,13 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 	} else if v.Cluster != tree.Cluster {
 		return nil, fmt.Errorf("the target is not empty (it holds backups of cluster %v), %s", v.Cluster, cure)
 	}
-	names, err := v.names(ctx, keptPrefix)
+	if _, _, err := v.store.Get(ctx, config.Key); !errors.Is(err, bucket.ErrNotFound) {
+		return nil, cmp.Or(err, errors.New("a salvage has made a file system of the target, whose nodes delete objects that backups need: give --to an empty prefix"))
+	}
+	if err := v.store.Put(ctx, barKey, []byte("This prefix holds backups.\n"), bucket.IfAbsent); err != nil && !errors.Is(err, bucket.ErrCondition) {
+		return nil, fmt.Errorf("writing to the target: %w", err)
+	}
+	names, err := v.backups(ctx)
 	if err != nil || len(names) == 0 {
 		return v, err
 	}
@@ -122,45 +158,75 @@ func (v *vault) names(ctx context.Context, prefix string) (names []string, _ err
 	return names, nil
 }
 
-// redate sees to it that the newest snapshot's name sorts last, though the clock of an earlier one's node may have been ahead.
-func (v *vault) redate(ctx context.Context, c *catalog) error {
+// backups returns the names of those that exist, oldest first. Damage to the turn must not bar a restore, which checks all that it needs.
+func (v *vault) backups(ctx context.Context) ([]string, error) {
 	names, err := v.names(ctx, keptPrefix)
-	if err != nil || len(names) == 0 {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	last, err := v.read(ctx, keptPrefix+names[len(names)-1])
-	switch {
-	case err != nil:
-	case last.Snapshot == c.Snapshot: // The backup is repeated.
-		c.Taken = last.Taken
-	case last.Snapshot < c.Snapshot && c.name() <= last.name():
-		c.Taken = last.Taken.Add(time.Millisecond)
-	case last.Snapshot > c.Snapshot && c.name() >= last.name():
-		c.Taken = last.Taken.Add(-time.Millisecond)
+	t, err := v.readTurn(ctx)
+	if err != nil && !errors.Is(err, errDamaged) {
+		return nil, err
 	}
-	return err
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(t.state.Retired, name) }), nil
+}
+
+// redate finds a name that no other snapshot has had, and returns the catalog that has it if the backup is repeated. The newest
+// snapshot's name sorts last, though the clock of an earlier one's node may have been ahead.
+func (v *vault) redate(ctx context.Context, c *catalog, retired []string) (former *catalog, _ error) {
+	names, err := v.backups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	step := time.Millisecond
+	if len(names) > 0 {
+		switch last, err := v.read(ctx, keptPrefix+names[len(names)-1]); {
+		case err != nil:
+			return nil, err
+		case last.Snapshot > c.Snapshot:
+			if step = -step; c.Taken.After(last.Taken) {
+				c.Taken = last.Taken
+			}
+		case last.Snapshot == c.Snapshot || c.Taken.Before(last.Taken):
+			c.Taken = last.Taken
+		}
+	}
+	for ; ; c.Taken = c.Taken.Add(step) {
+		if slices.Contains(retired, c.name()) {
+			continue
+		}
+		if former, err = v.read(ctx, keptPrefix+c.name()); errors.Is(err, bucket.ErrNotFound) {
+			return nil, nil
+		} else if err != nil || former.Snapshot == c.Snapshot {
+			return former, err
+		}
+	}
 }
 
 func (v *vault) read(ctx context.Context, key string) (*catalog, error) {
-	var stored summedCatalog
-	c := new(catalog)
-	object, _, err := v.store.Get(ctx, key)
-	switch {
-	case err != nil:
-	case json.Unmarshal(object, &stored) != nil || xxh3.Hash(stored.Catalog) != stored.Sum:
-		err = errors.New("it is damaged: put it back from a copy, or delete it to give that backup up")
-	case json.Unmarshal(stored.Catalog, c) != nil || c.Version != catalogVersion || c.Level > level.Current:
+	c := &catalog{key: key}
+	var err error
+	switch _, c.unchanged, err = v.readSummed(ctx, key, c); {
+	case errors.Is(err, errDamaged):
+		err = fmt.Errorf("%w: put it back from a copy, or delete it to give that backup up", err)
+	case c.Version > catalogVersion || c.Level > level.Current:
 		err = errors.New("a later release has written it: run that one")
-	default:
+	case err == nil:
 		return c, nil
 	}
 	return nil, fmt.Errorf("reading the catalog %s: %w", key, err)
 }
 
-func (v *vault) write(ctx context.Context, prefix string, c *catalog) error {
-	plain, _ := json.Marshal(c) // Plain fields cannot fail.
-	object, _ := json.Marshal(summedCatalog{xxh3.Hash(plain), plain})
-	return v.store.Put(ctx, prefix+c.name(), object, bucket.Always)
+func (v *vault) keep(ctx context.Context, c *catalog, only bucket.Condition) error {
+	c.Write = ident.NewRandom().Uint64()
+	_, err := v.swap(ctx, keptPrefix+c.name(), encodeSummed(c), only)
+	return err
+}
+
+// expire stores a copy of a catalog for Prune, and makes that copy's key the catalog's.
+func (v *vault) expire(ctx context.Context, c *catalog) error {
+	c.key = fmt.Sprintf("%s%s-%016x", expiredPrefix, c.name(), c.Write)
+	return v.store.Put(ctx, c.key, encodeSummed(c), bucket.Always)
 }
 
 // Backups returns the names of those that `shoal backup` has finished in a bucket, oldest first.
@@ -169,7 +235,7 @@ func Backups(ctx context.Context, b bucket.Bucket) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.names(ctx, keptPrefix)
+	return v.backups(ctx)
 }
 
 // Open returns the tree in one of the Backups. Without a name it takes the newest, or else is FromStoppedBucket.
@@ -180,7 +246,7 @@ func Open(ctx context.Context, b bucket.Bucket, name string) (*Source, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	names, err := v.names(ctx, keptPrefix)
+	names, err := v.backups(ctx)
 	switch {
 	case err != nil:
 		return nil, err
@@ -200,9 +266,11 @@ func Open(ctx context.Context, b bucket.Bucket, name string) (*Source, error) {
 		level: c.Level, offered: c.Level, unrepaired: c.Unrepaired, snapshots: config.Snapshots{Schedule: c.Schedule},
 		policy: c.Policy,
 		checkUnchanged: func(ctx context.Context) error {
-			_, err := v.read(ctx, keptPrefix+name)
+			now, err := v.read(ctx, keptPrefix+name)
 			if errors.Is(err, bucket.ErrNotFound) {
 				return errors.New("the backup has expired meanwhile: restore a newer one to another empty prefix")
+			} else if err == nil && now.Write != c.Write {
+				return errors.New("the backup has been made again meanwhile: repeat the command")
 			}
 			return err
 		},

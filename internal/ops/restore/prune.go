@@ -21,32 +21,26 @@ import (
 // RulePruneSparesKept is what lets backups share objects.
 var RulePruneSparesKept = rule.Declare("pruning deletes no object that a kept backup lists")
 
-// Prune deletes all but the newest backups, and the one that it is told to spare. It deletes only objects that an expired
-// backup lists and no kept one does, and finishes what an earlier call has left. It returns how many have expired.
+// Prune deletes all but the newest backups, and the one that it is told to spare, which has just been made. It deletes only objects
+// that an expired backup lists and no kept one does, and finishes what an earlier call has left. It returns how many have expired.
 func Prune(ctx context.Context, b bucket.Bucket, keep int, spare string) (int, error) {
 	v, err := openVault(ctx, b)
 	if err != nil {
 		return 0, err
 	}
-	all, err := v.readAll(ctx, keptPrefix)
-	var kept []*catalog
-	for i := 0; err == nil && i < len(all); i++ {
-		if c := all[i]; i >= len(all)-max(keep, 1) || c.name() == spare {
-			kept = append(kept, c)
-		} else if err = v.write(ctx, expiredPrefix, c); err == nil {
-			err = v.store.Remove(ctx, keptPrefix+c.name())
+	kept, ended, expired, err := v.choose(ctx, max(keep, 1), spare)
+	if err != nil {
+		return 0, fmt.Errorf("no older backup was deleted: %w", err)
+	}
+	for _, c := range ended {
+		if err := v.expire(ctx, c); err != nil {
+			return 0, err
+		}
+		if err := v.store.Remove(ctx, keptPrefix+c.name()); err != nil {
+			return 0, err
 		}
 	}
-	if err == nil && !slices.ContainsFunc(kept, func(c *catalog) bool { return c.name() == spare }) {
-		err = errors.New("the store does not list the backup that has just been made, so nothing was deleted")
-	}
-	if err != nil {
-		return 0, err
-	}
-	expired, err := v.readAll(ctx, expiredPrefix)
-	if err != nil || len(expired) == 0 {
-		return 0, err
-	}
+	expired = append(expired, ended...)
 	shards, running := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	for id := range ident.Shard(len(kept[0].Shards)) {
@@ -54,9 +48,43 @@ func Prune(ctx context.Context, b bucket.Bucket, keep int, spare string) (int, e
 	}
 	err = shards.Wait()
 	for i := 0; err == nil && i < len(expired); i++ {
-		err = v.store.Remove(ctx, expiredPrefix+expired[i].name())
+		err = v.store.Remove(ctx, expired[i].key)
 	}
-	return len(expired), err
+	return len(ended), err
+}
+
+// choose parts the catalogs under keptPrefix into kept and ended ones, and retires the names of those. That succeeds only if no
+// backup has begun since the spared one, so none of the three lists has a later checkpoint than it has.
+func (v *vault) choose(ctx context.Context, keep int, spare string) (kept, ended, expired []*catalog, err error) {
+	t, err := v.readTurn(ctx)
+	if err == nil && t.state.Finished != spare && RuleBackupsTakeTurns.Kept() {
+		err = ErrOvertaken
+	}
+	if err == nil {
+		expired, err = v.readAll(ctx, expiredPrefix)
+	}
+	var all []*catalog
+	if err == nil {
+		all, err = v.readAll(ctx, keptPrefix)
+	}
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	var names []string
+	for _, c := range slices.Backward(all) {
+		switch {
+		case slices.Contains(t.state.Retired, c.name()):
+			ended = append(ended, c)
+		case len(kept) < keep || c.name() == spare:
+			kept = append(kept, c)
+		default:
+			ended, names = append(ended, c), append(names, c.name())
+		}
+	}
+	if !slices.ContainsFunc(kept, func(c *catalog) bool { return c.name() == spare }) {
+		return nil, nil, nil, errors.New("the store does not list the backup that has just been made")
+	}
+	return kept, ended, expired, t.update(ctx, func(s *turnState) { s.retire(names...) })
 }
 
 func (v *vault) readAll(ctx context.Context, prefix string) ([]*catalog, error) {

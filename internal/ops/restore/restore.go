@@ -37,6 +37,9 @@ const (
 	// attemptEpochs follow the source's. Each attempt writes its runs in a random one of them, so that a late PUT of an
 	// attempt that was killed replaces no run of another. The new tree begins above them all.
 	attemptEpochs = math.MaxUint32
+	// skippedPositions is more than a shard of the source can have used since, even with two salvages. Inode numbers are positions, and
+	// a client that knows no generations must not find another file under one. A random part keeps two restored trees apart.
+	skippedPositions = 1 << 34
 )
 
 // ErrForeignAuthority means that the caller has brought an authority which no attempt at this restore has made.
@@ -53,8 +56,6 @@ type Options struct {
 	Random     *rand.Rand     // safe for concurrent use
 	Log        *slog.Logger   // may be nil
 	Progress   func(Progress) // may be nil; its calls take turns
-
-	verify bool // as in BackupOptions
 }
 
 // Progress says how far a restore has come.
@@ -77,6 +78,7 @@ type Plan struct {
 
 	o                 Options
 	target            *target
+	skip              ident.Pos // as in claim
 	metadata, copying *semaphore.Weighted
 
 	mu       sync.Mutex // guards everything below
@@ -132,7 +134,10 @@ func (p *Plan) Claim(ctx context.Context) error {
 	if err := p.target.store.Probe(ctx); err != nil {
 		return err
 	}
-	return p.target.storeClaim(ctx, claim{Source: p.o.Source.fingerprint(), Cluster: p.Cluster, AcceptLoss: p.o.AcceptLoss, Backup: p.o.Source.Backup})
+	if p.skip = skippedPositions + ident.Pos(p.o.Random.Uint32()); p.target.claim != nil {
+		p.skip = cmp.Or(p.target.claim.Skip, p.skip)
+	}
+	return p.target.storeClaim(ctx, claim{Source: p.o.Source.fingerprint(), Cluster: p.Cluster, AcceptLoss: p.o.AcceptLoss, Backup: p.o.Source.Backup, Skip: p.skip})
 }
 
 // Apply follows Claim. It copies what the target lacks, and then makes the tree exist.

@@ -149,6 +149,13 @@ func (i *inventory) objects() []chunk.Object {
 	return slices.AppendSeq(slices.Clone(i.runs), maps.Keys(i.packs))
 }
 
+func (i *inventory) entries(pack chunk.Object) (needed []tier.PackEntry) {
+	for _, c := range i.packs[pack] {
+		needed = append(needed, tier.PackEntry{Name: c.Name, Location: c.Location})
+	}
+	return needed
+}
+
 // examine counts what there is to copy.
 func (s *shard) examine(ctx context.Context) error {
 	defer s.plan.advance(func(p *Progress) { p.Examined++ })
@@ -175,7 +182,7 @@ func (s *shard) restore(ctx context.Context, epoch ident.Epoch, life ident.Cache
 		}
 	}
 	err = s.withInventory(ctx, func(needs *inventory) error {
-		runsWhole, err := s.copyObjects(ctx, needs)
+		runsWhole, err := s.copyObjects(ctx, needs, sendIfLacking)
 		if runsWhole && err == nil {
 			restored, err = s.seal(ctx, epoch, life)
 		}
@@ -184,8 +191,11 @@ func (s *shard) restore(ctx context.Context, epoch ident.Epoch, life ident.Cache
 	return restored, err
 }
 
-// copyObjects passes over what the target has in full size. An object is checked before it is stored, and a PUT is atomic.
-func (s *shard) copyObjects(ctx context.Context, needs *inventory) (runsWhole bool, _ error) {
+// sender sees to it that the target has one object, or notes a flaw. held is the size of the target's copy, or zero.
+type sender func(ctx context.Context, s *shard, needs *inventory, object chunk.Object, held int64) (sent bool, _ error)
+
+// copyObjects calls send for each object that the shard needs.
+func (s *shard) copyObjects(ctx context.Context, needs *inventory, send sender) (runsWhole bool, _ error) {
 	copied, err := s.to.Sizes(ctx, s.id)
 	if err != nil {
 		return false, err
@@ -198,23 +208,16 @@ func (s *shard) copyObjects(ctx context.Context, needs *inventory) (runsWhole bo
 		if err = s.plan.copying.Acquire(ctx, weight); err != nil {
 			break
 		}
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			defer s.plan.copying.Release(weight)
-			has := size > 0 && copied[object] == size && (!s.plan.o.verify || s.to.HasSame(ctx, s.from, s.id, object))
-			switch chunks, isPack := needs.packs[object]; {
-			case has:
-			case isPack:
-				err = s.copyPack(ctx, object, size, chunks)
-			default:
-				if err = needs.snapshot.CopyRun(ctx, object, s.to); wire.Is(err, wire.Corrupt) {
-					s.plan.addFlaw(Flaw{Key: tier.Key(s.id, object), What: describe(err), Metadata: true})
-					runLost.Store(true)
-					return nil
-				}
+			sent, err := send(ctx, s, needs, object, copied[object])
+			if errors.Is(err, errKeysLost) {
+				runLost.Store(true)
+				return nil
 			}
 			if err == nil {
 				s.plan.advance(func(p *Progress) {
-					if p.Copied, s.copied = p.Copied+size, s.copied+size; !has {
+					if p.Copied, s.copied = p.Copied+size, s.copied+size; sent {
 						p.Sent += size
 					}
 				})
@@ -226,23 +229,43 @@ func (s *shard) copyObjects(ctx context.Context, needs *inventory) (runsWhole bo
 	return !runLost.Load(), err
 }
 
-// copyPack fails if a pack that was listed cannot be fetched, since that proves no loss.
-func (s *shard) copyPack(ctx context.Context, pack chunk.Object, size int64, chunks []namespace.Placement) error {
-	needed := make([]tier.PackEntry, len(chunks))
-	for i, c := range chunks {
-		needed[i] = tier.PackEntry{Name: c.Name, Location: c.Location}
+// sendIfLacking is the sender of a restore. It passes over what the target has in full size, since an object is checked before it
+// is stored, and a PUT is atomic.
+func sendIfLacking(ctx context.Context, s *shard, needs *inventory, object chunk.Object, held int64) (sent bool, _ error) {
+	if held > 0 && held == needs.sizes[object] {
+		return false, nil
+	} else if _, isPack := needs.packs[object]; !isPack {
+		return true, s.copyRun(ctx, needs, object)
 	}
-	fetched, err := s.from.FetchPack(ctx, s.id, pack, size, needed)
+	pack, err := s.fetchPack(ctx, needs, object)
 	if err != nil {
-		return fmt.Errorf("the source lists %s, but does not give it: %w", tier.Key(s.id, pack), err)
+		return false, err
 	}
-	if fetched.Damage != nil {
-		s.plan.addFlaw(Flaw{Key: tier.Key(s.id, pack), What: describe(fetched.Damage)})
-		if !s.plan.o.AcceptLoss {
-			return nil
+	if pack.Damage != nil {
+		if s.plan.addFlaw(Flaw{Key: tier.Key(s.id, object), What: describe(pack.Damage)}); !s.plan.o.AcceptLoss {
+			return false, nil
 		}
 	}
-	return fetched.Put(ctx, s.to)
+	return true, pack.Put(ctx, s.to)
+}
+
+// copyRun has noted the flaw if it fails with errKeysLost.
+func (s *shard) copyRun(ctx context.Context, needs *inventory, run chunk.Object) error {
+	err := needs.snapshot.CopyRun(ctx, run, s.to)
+	if wire.Is(err, wire.Corrupt) {
+		s.plan.addFlaw(Flaw{Key: tier.Key(s.id, run), What: describe(err), Metadata: true})
+		return errKeysLost
+	}
+	return err
+}
+
+// fetchPack fails if a pack that was listed cannot be fetched, since that proves no loss.
+func (s *shard) fetchPack(ctx context.Context, needs *inventory, pack chunk.Object) (*tier.PackCopy, error) {
+	fetched, err := s.from.FetchPack(ctx, s.id, pack, needs.sizes[pack], needs.entries(pack))
+	if err != nil {
+		return nil, fmt.Errorf("the source lists %s, but does not give it: %w", tier.Key(s.id, pack), err)
+	}
+	return fetched, nil
 }
 
 // seal adds a run to the copied ones. It drops the locks, whose holders can never reach the new tree, and lets a salvage
@@ -259,7 +282,7 @@ func (s *shard) seal(ctx context.Context, epoch ident.Epoch, life ident.CacheID)
 	if err != nil {
 		return sealed, err
 	}
-	last, now := s.checkpoint.Through+1, time.Now()
+	last, now := s.checkpoint.Through+s.plan.skip, time.Now()
 	t := namespace.Begin(view, summary, s.id, last, now)
 	if err := t.DropLocks(); err != nil {
 		return sealed, err

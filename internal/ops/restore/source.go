@@ -95,6 +95,9 @@ func (s *Source) Cluster() ident.Cluster { return s.cluster }
 // fingerprint is the same for all copies of one state of a tree.
 func (s *Source) fingerprint() uint64 {
 	state := fmt.Append(nil, s.cluster)
+	if s.Backup != "" { // A repeat of the backup has the same tree in other checkpoints.
+		return xxh3.Hash(fmt.Appendf(state, " %d %s", s.snapshot, s.Backup))
+	}
 	for _, checkpoint := range s.shards {
 		state = fmt.Appendf(state, " %d %x", checkpoint.Through, checkpoint.Manifest)
 	}

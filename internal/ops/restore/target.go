@@ -29,6 +29,8 @@ type claim struct {
 	AcceptLoss bool `json:"accept_loss"`
 	// Backup is as in Source.
 	Backup string `json:"backup,omitempty"`
+	// Skip is how many positions each shard passes over. All attempts agree on it, so that no earlier one's seal looks newer.
+	Skip ident.Pos `json:"skip,string"`
 }
 
 // target is the place of the new tree, as one attempt has found it.
@@ -51,6 +53,8 @@ func inspectTarget(ctx context.Context, store *config.Store) (*target, error) {
 		t.claim, t.unchanged, err = t.readClaim(ctx)
 	case errors.Is(err, config.ErrMissing):
 		err = notEmpty("it holds objects of a file system")
+	case errors.Is(err, config.ErrBackups):
+		err = notEmpty("it holds backups")
 	case errors.Is(err, config.ErrUnformatted):
 		err = t.checkEmpty(ctx)
 	default:

@@ -75,8 +75,12 @@ func (s *Store) List(ctx context.Context, prefix, after string) (page []bucket.O
 	}
 }
 
-// whyAbsent tells an empty place from one whose configuration has been deleted, or has yet to be written by a restore.
+// whyAbsent tells an empty place from one whose configuration has been deleted, or has yet to be written by a restore, and from
+// one that holds backups.
 func (s *Store) whyAbsent(ctx context.Context) error {
+	if err := s.checkNoBackups(ctx); err != nil {
+		return err
+	}
 	if err := s.checkNotRestoring(ctx); err != nil {
 		return err
 	}

@@ -59,6 +59,8 @@ type Snapshot struct {
 	KeptFor []time.Duration
 	// Incomplete is set if a salvage has given up some shard's part.
 	Incomplete bool
+	// Unrepaired is set if it was taken between a salvage and its repair.
+	Unrepaired bool
 }
 
 // Numbers has the attempts from First through Last.

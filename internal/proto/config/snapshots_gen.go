@@ -139,8 +139,8 @@ func (z Series) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Number.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Number")
@@ -154,6 +154,7 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendDuration(o, z.KeptFor[za0001])
 	}
 	o = msgp.AppendBool(o, z.Incomplete)
+	o = msgp.AppendBool(o, z.Unrepaired)
 	return
 }
 
@@ -231,6 +232,14 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unrepaired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrepaired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -245,7 +254,7 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Snapshot) Msgsize() (s int) {
-	s = 1 + z.Number.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.KeptFor) * (msgp.DurationSize)) + msgp.BoolSize
+	s = 1 + z.Number.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.KeptFor) * (msgp.DurationSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

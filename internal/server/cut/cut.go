@@ -160,7 +160,10 @@ func (c *Cutter) declare(ctx context.Context, s *config.Snapshot) error {
 }
 
 func (c *Cutter) complete(ctx context.Context, taken config.Snapshot) error {
-	err := c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) { return draft.Snapshots.Complete(taken) })
+	err := c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) {
+		taken.Unrepaired = draft.Unrepaired != 0
+		return draft.Snapshots.Complete(taken)
+	})
 	if err != nil && c.o.Member.Config().Snapshots.Attempt != taken.Number {
 		return config.ErrOvertaken
 	}

@@ -1,7 +1,7 @@
 package tier
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -37,10 +37,24 @@ func (s *Snapshot) CopyRun(ctx context.Context, object chunk.Object, to *Tier) e
 	return to.gateway.put(ctx, Key(s.store.shard, object), stored)
 }
 
+// IsSoundIn reports whether another tier's bucket has one of the snapshot's runs, with no fault.
+func (s *Snapshot) IsSoundIn(ctx context.Context, object chunk.Object, other *Tier) (bool, error) {
+	err := other.gateway.get(ctx, Key(s.store.shard, object), bucket.Range{}, func(body []byte) error {
+		if _, _, damage := s.parseWhole(s.find(object), body); len(damage) > 0 {
+			return damage[0].Cause
+		}
+		return nil
+	})
+	if wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Stale) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // PackCopy is a whole pack on its way to another bucket.
 type PackCopy struct {
-	// Damage is nil if each chunk that is needed reads as it was stored.
-	Damage error
+	// Damage is nil if each chunk that is needed reads as it was stored, and Fault if all the rest does too.
+	Damage, Fault error
 
 	key    string
 	stored []byte
@@ -50,11 +64,9 @@ type PackCopy struct {
 func (t *Tier) FetchPack(ctx context.Context, shard ident.Shard, pack chunk.Object, size int64, needed []PackEntry) (*PackCopy, error) {
 	p := &PackCopy{key: Key(shard, pack)}
 	err := t.gateway.get(ctx, p.key, bucket.Range{Length: size}, func(body []byte) error {
-		fault := parsePack(pack, body).Fault
-		if p.stored, p.Damage = body, firstDamage(body, needed); p.Damage != nil {
-			return p.Damage
-		}
-		return fault // no file needs these bytes, but the damage may have been done on the way
+		p.stored, p.Damage = body, firstDamage(body, needed)
+		p.Fault = cmp.Or(p.Damage, parsePack(pack, body).Fault)
+		return p.Fault // Even where no file needs the bytes, the damage may have been done on the way.
 	})
 	if err != nil && (p.stored == nil || !wire.Is(err, wire.Corrupt)) {
 		return nil, err
@@ -76,15 +88,4 @@ func firstDamage(stored []byte, needed []PackEntry) error {
 // Put stores the pack in a tier's bucket, as it was read.
 func (p *PackCopy) Put(ctx context.Context, to *Tier) error {
 	return to.gateway.put(bucket.AsFileData(ctx), p.key, p.stored)
-}
-
-// HasSame reports whether the tier's bucket gives the same bytes for an object as another's.
-func (t *Tier) HasSame(ctx context.Context, other *Tier, shard ident.Shard, object chunk.Object) bool {
-	var bodies [2][]byte
-	for i, from := range []*Tier{t, other} {
-		if from.gateway.get(ctx, Key(shard, object), bucket.Range{}, func(body []byte) error { bodies[i] = body; return nil }) != nil {
-			return false
-		}
-	}
-	return bytes.Equal(bodies[0], bodies[1])
 }
