@@ -97,17 +97,28 @@ func (t *lockTable) enter(ctx context.Context, ino ident.Ino) (l *inodeLocks, le
 	l = t.of(ino)
 	l.users++
 	t.mu.Unlock()
-	withdraw := func() {
+	locked := func(do func(ident.Ino, *inodeLocks)) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		l.users--
-		t.tidy(ino, l)
+		do(ino, l)
 	}
 	if err := acquire(ctx, l.turn); err != nil {
-		withdraw()
+		locked(t.withdraw)
 		return nil, nil, err
 	}
-	return l, func() { <-l.turn; withdraw() }, nil
+	return l, func() { locked(t.passTurn) }, nil
+}
+
+// withdraw needs mu.
+func (t *lockTable) withdraw(ino ident.Ino, l *inodeLocks) {
+	l.users--
+	t.tidy(ino, l)
+}
+
+// passTurn is leave for a caller that holds mu.
+func (t *lockTable) passTurn(ino ident.Ino, l *inodeLocks) {
+	<-l.turn
+	t.withdraw(ino, l)
 }
 
 // of needs mu.
@@ -300,7 +311,7 @@ func (f *File) askForLock(ctx context.Context, set fsop.SetLock) error {
 	if lock.Type != fsop.Unlocked {
 		f.triedToLock.Store(true)
 	}
-	l, leave, err := c.locks.enter(ctx, f.ino)
+	l, _, err := c.locks.enter(ctx, f.ino)
 	if err != nil {
 		return err
 	}
@@ -347,9 +358,9 @@ func (f *File) askForLock(ctx context.Context, set fsop.SetLock) error {
 		c.locks.mu.Lock()
 		cancelDebts()
 		l.asked = nil
+		c.locks.passTurn(f.ino, l)
 		outcome <- err
 		c.locks.mu.Unlock()
-		leave()
 	})
 	if err, came := awaitOutcome(ctx, outcome); came {
 		return err
