@@ -43,8 +43,10 @@ func TestScripts(t *testing.T) {
 			server := httptest.NewServer(store)
 			env.Defer(func() {
 				_ = exec.Command("fusermount3", "-u", "-z", filepath.Join(env.WorkDir, "m")).Run() // most scripts mount nothing there
-				devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, "d"))
-				devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, "e"))
+				for _, dir := range []string{"d", "e"} {
+					devtest.LogGoroutines(env.T().(testing.TB), filepath.Join(env.WorkDir, dir))
+					devtest.Halt(env.T().(testing.TB), filepath.Join(env.WorkDir, dir))
+				}
 				server.Close()
 				store.Close()
 			})

@@ -3,6 +3,7 @@ package devtest
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -152,6 +153,21 @@ func Halt(t testing.TB, dir string) bool {
 		}
 	}
 	return err == nil
+}
+
+// LogGoroutines has a test that has failed print the stacks of each running process of the cluster in a folder, if there is one.
+func LogGoroutines(t testing.TB, dir string) {
+	cluster, err := devcluster.Open(dir)
+	if err != nil || !t.Failed() {
+		return
+	}
+	paths, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log")) // the pattern is well formed
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".log")
+		if stacks, err := cluster.Profile(context.Background(), name, "goroutine?debug=1", 0); err == nil {
+			t.Logf("the goroutines of %s:\n%s", name, stacks)
+		}
+	}
 }
 
 func isCrash(line string) bool {

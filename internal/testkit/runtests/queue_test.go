@@ -72,3 +72,15 @@ func TestCostsAreKeptAndForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCauseOfEachFailureIsRepeatedAtTheEnd(t *testing.T) {
+	var out strings.Builder
+	results := newReport(&out, false)
+	output := "    a_test.go:7: the frame is short\n    devtest.go:9: n0.log:\nnoise\n        FAIL: a.txtar:5: timed out\n--- FAIL: TestX (1s)\n"
+	results.add(result{test: fake(t, "TestX", ""), output: []byte(output)})
+	out.Reset()
+	want := "FAIL p.TestX\n    FAIL: a.txtar:5: timed out\n    --- FAIL: TestX (1s)\n    a_test.go:7: the frame is short\nThe tests took"
+	if results.close() == nil || !strings.HasPrefix(out.String(), want) {
+		t.Errorf("the report ends with\n%s", &out)
+	}
+}

@@ -1,17 +1,21 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"time"
 )
 
 const (
 	progressEvery = time.Minute
-	// shownBytes is how much of each end of a test's output is shown.
-	shownBytes = 16 << 10
+	// shownBytes is how much of each end of a test's output is shown. It has room for the stacks of a small cluster.
+	shownBytes = 256 << 10
+	// shownCauses is how many lines of each kind are shown again at the end.
+	shownCauses = 6
 )
 
 // report prints failures as they come, and a line of progress now and then.
@@ -19,6 +23,7 @@ type report struct {
 	to           io.Writer
 	showSkips    bool
 	all          []result // without their output
+	failures     []string
 	counts       map[outcome]int
 	began, spoke time.Time
 }
@@ -34,6 +39,9 @@ func (r *report) add(done result) {
 		fmt.Fprintf(r.to, "\nFAIL %s after %.0f s\n%s\n", done.id(), done.wall, ends(done.output))
 	case done.outcome == skipped && r.showSkips:
 		fmt.Fprintf(r.to, "\nSKIP %s\n%s\n", done.id(), ends(done.output))
+	}
+	if done.outcome == failed {
+		r.failures = append(r.failures, fmt.Sprintf("FAIL %s\n%s", done.id(), causes(done.output)))
 	}
 	done.output = nil
 	r.all = append(r.all, done)
@@ -58,15 +66,29 @@ func ends(output []byte) string {
 	return fmt.Sprintf("%s\n[%d bytes are left out]\n%s", text[:shownBytes], len(text)-2*shownBytes, text[len(text)-shownBytes:])
 }
 
-// close prints the totals. It fails if any test has, or if none has passed.
+var (
+	verdictLine = regexp.MustCompile(`(?m)^\s*(--- FAIL|FAIL: |panic: |fatal error: |WARNING: DATA RACE).{0,300}`)
+	// A message that ends in a colon only heads a log.
+	messageLine = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: .*[^:\n]$`)
+)
+
+// causes returns the first lines of a failed test's output that give a verdict, and its last messages.
+func causes(output []byte) string {
+	var text strings.Builder
+	messages := messageLine.FindAll(output, -1)
+	for _, line := range append(verdictLine.FindAll(output, shownCauses), messages[max(len(messages)-shownCauses, 0):]...) {
+		fmt.Fprintf(&text, "    %.300s\n", bytes.TrimSpace(line))
+	}
+	return text.String()
+}
+
+// close prints each failure's cause again, since a log is often cut to its end, and then the totals. It fails if any test has, or if none has passed.
 func (r *report) close() error {
 	var cpu float64
 	for _, done := range r.all {
 		cpu += done.cpu
-		if done.outcome == failed {
-			fmt.Fprintln(r.to, "FAIL", done.id())
-		}
 	}
+	fmt.Fprint(r.to, strings.Join(r.failures, ""))
 	fmt.Fprintf(r.to, "The tests took %.0f s, and %.0f processor-seconds.\n", time.Since(r.began).Seconds(), cpu)
 	fmt.Fprintf(r.to, "%d passed, %d failed, %d skipped\n", r.counts[passed], r.counts[failed], r.counts[skipped])
 	switch {
