@@ -45,7 +45,7 @@ left trees mutable, excluded a folder from its imports, hid removals from the re
 A first run was ended unjudged after three minutes, because its journals shared a busy disk.
 
 The two failed commands said why, and changed nothing. We judged that right, and added it to the guarantees' exceptions. The checker now repeats a command that says so, but only while it has every node killed.
-A search for more of P9's kind in the simulator found [P10](bugs/P10-racers-for-the-last-room-are-refused.md), which is now much rarer but still open.
+A search for more of P9's kind in the simulator found [P10](bugs/Q1-racers-for-the-last-room-are-refused.md), which is now much rarer but still open.
 That change made P9's test flaky, since the test no longer always failed without its rule. A reviewer noticed, and the test was mended.
 
 ## The last run

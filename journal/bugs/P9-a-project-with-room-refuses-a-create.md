@@ -1,4 +1,4 @@
-# P9: a project that has room refuses a create
+# P9 (Q2): a project that has room refuses a create
 
 **Found by** an outside check of the promises, run by a model. It judges a quota as one counter with a limit.
 
@@ -14,5 +14,7 @@ We guessed only the first. With that mended the test failed as often as before, 
 **Fix.** Before a shard answers a recall, it asks the coordinators about the project's open intents, and resolves those that have ended. A create keeps the shard that has drawn for it.
 
 Waiting for the intents would have needed no new field, but can deadlock. A link that replaces a file, as an import makes, holds an intent on one shard while another waits for the bank.
+
+**Cost.** One message for each open intent of the project, at a recall. It needs level 5, since an older coordinator would wait.
 
 **Test.** `shard.TestTheRoomThatARemovalMakesCanBeUsedAtOnce`.

@@ -29,14 +29,14 @@ const (
 	ByInodes
 	// NoFiles methods name no inode, and tell nothing of any.
 	NoFiles
-	// ByHandler leaves the check to the handler, which is given the caller's identity.
+	// ByHandler fails with ESTALE once the project has ended, and leaves the rest to the handler.
 	ByHandler
 )
 
 // Membership reports whether an inode is in a project.
 type Membership func(context.Context, ident.Project, ident.Ino) (bool, error)
 
-// Confine lets the server answer ByInodes methods for the holders of projects' credentials. Call it before Serve.
+// Confine lets the server answer ByInodes and ByHandler methods for the holders of projects' credentials. Call it before Serve.
 func (s *Server) Confine(isIn Membership) { s.isIn = isIn }
 
 // Admit is the check of a ByHandler method. It fails with ESTALE unless the caller may see an inode of the given project.
@@ -49,7 +49,7 @@ func Admit(ctx context.Context, of ident.Project) error {
 
 // checkLimits refuses a call that the credential does not reach, or that comes after its end.
 func (s *Server) checkLimits(method *service, from creds.Identity) *Error {
-	if from.Project != 0 && (method.confined == Barred || method.confined == ByInodes && s.isIn == nil) {
+	if from.Project != 0 && (method.confined == Barred || method.confined != NoFiles && s.isIn == nil) {
 		return method.refuse(Denied, "is not open to credential %q, which is for one project", from.Name)
 	}
 	return s.checkExpiry(from)
@@ -67,8 +67,12 @@ type inodeCheck = check[func(ident.Ino) error]
 
 // confiner returns what checks a method's requests, or nil if they need no check here.
 func (s *Server) confiner(method string, confined Confinement, request reflect.Type) func(context.Context, ident.Project, reflect.Value) error {
-	if confined != ByInodes && confined != NoFiles {
+	switch confined {
+	case Barred:
 		return nil
+	case ByHandler:
+		return func(ctx context.Context, id ident.Project, _ reflect.Value) error { return s.admit(ctx, id, id.Top()) }
+	case ByInodes, NoFiles:
 	}
 	check := checkOfInodes(request)
 	if (check == nil) != (confined == NoFiles) {
@@ -77,14 +81,16 @@ func (s *Server) confiner(method string, confined Confinement, request reflect.T
 		return nil
 	}
 	return func(ctx context.Context, id ident.Project, req reflect.Value) error {
-		return check(req, func(ino ident.Ino) error {
-			in, err := s.isIn(ctx, id, ino)
-			if err == nil && !in && RuleConfine.Kept() {
-				return syscall.ESTALE
-			}
-			return err
-		})
+		return check(req, func(ino ident.Ino) error { return s.admit(ctx, id, ino) })
 	}
+}
+
+func (s *Server) admit(ctx context.Context, id ident.Project, ino ident.Ino) error {
+	in, err := s.isIn(ctx, id, ino)
+	if err == nil && !in && RuleConfine.Kept() {
+		return syscall.ESTALE
+	}
+	return err
 }
 
 // checkOfInodes returns the check for values of a type, or nil if they can hold no inode. It goes by type, so that no field

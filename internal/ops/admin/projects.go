@@ -182,7 +182,8 @@ func (p *Projects) SetQuota(ctx context.Context, folder string, bytes, files *in
 		Bytes: min(*cmp.Or(bytes, found.QuotaBytes, &project.NoLimit.Bytes), project.Unlimited),
 		Files: min(*cmp.Or(files, found.QuotaFiles, &project.NoLimit.Files), project.Unlimited),
 	}
-	_, err = route.Call(ctx, p.shards.Router, p.shards.Client, project.SetQuota, found.ID.Top().Shard(), &project.Quota{Project: found.ID, Limit: limit})
+	quota := &project.Quota{Project: found.ID, Limit: limit, KeepBytes: bytes == nil, KeepFiles: files == nil}
+	_, err = route.Call(ctx, p.shards.Router, p.shards.Client, project.SetQuota, found.ID.Top().Shard(), quota)
 	return describeProject(&project.Account{Project: found.ID, Used: found.Usage, Limit: limit, Shared: found.Shared}, found.Path), err
 }
 

@@ -55,7 +55,7 @@ func verifyCut(addr string, request *readRequest, reply *readReply, payload []by
 	return nil
 }
 
-// final reports whether asking again or elsewhere would give the same error.
+// final reports whether asking again or elsewhere would give the same error. An errno refuses a project's credential.
 func final(err error) bool {
-	return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.BucketDenied)
+	return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.BucketDenied) || wire.Is(err, wire.Posix)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Totals Account Draw Grant Recall SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply Member
+//msgp:vartuple Totals Account Draw Grant Recall Holding SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply Member
 //msgp:limit arrays:65536
 
 var (
@@ -24,7 +24,7 @@ var (
 	// DrawOnBank goes there too.
 	DrawOnBank = wire.Method[Draw, Grant]{ID: 674, Name: "draw-allowance", Role: creds.Node}
 	// RecallAllowance comes from the bank, and returns what the shard holds.
-	RecallAllowance = wire.Method[Recall, Usage]{ID: 675, Name: "recall-allowance", Role: creds.Node}
+	RecallAllowance = wire.Method[Recall, Holding]{ID: 675, Name: "recall-allowance", Role: creds.Node}
 	// Of fills in an inode's project.
 	Of = wire.Method[Member, Member]{ID: 677, Name: "project-of", Role: creds.Node}
 	// Space goes to the root's shard, and returns figures that are about a second old.
@@ -66,6 +66,8 @@ type Member struct {
 type Quota struct {
 	Project ident.Project
 	Limit   Usage
+	// These mark a part of Limit that the command has only read, so that the bank keeps its own.
+	KeepBytes, KeepFiles bool
 }
 
 // SpaceRequest names a project's top folder, or with zero the whole tree. A project's credential is told only of its own.
@@ -109,7 +111,7 @@ type Draw struct {
 	Serial uint64
 }
 
-// Grant answers a Draw.
+// Grant answers a Draw. The zero Grant says to draw again, since the room rests on changes that are under way.
 type Grant struct {
 	// Ceiling is how much the shard may hold in all. It counts only if Serial is above all that the shard has seen.
 	Ceiling Usage
@@ -125,4 +127,17 @@ type Recall struct {
 	Shard   ident.Shard
 	Serial  uint64
 	Ceiling Usage // the most that the shard may stay allowed
+	// Round is one higher than in the bank's last recall, if that had the same owner.
+	Round uint64
 }
+
+// Holding answers a Recall. It begins as a Usage does, which is all that a node of level 4 sends or reads.
+type Holding struct {
+	// The shard keeps these, for what it uses and for changes that are under way.
+	Bytes, Files int64
+	// Least is what the shard has surely used at every moment since the Round before.
+	Least Usage
+}
+
+// Kept returns the shard's new ceiling.
+func (h Holding) Kept() Usage { return Usage{Bytes: h.Bytes, Files: h.Files} }

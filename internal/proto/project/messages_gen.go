@@ -3,8 +3,9 @@
 package project
 
 import (
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
 // Size limits for msgp deserialization
@@ -364,6 +365,72 @@ func (z *Grant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.Files)
+	o, err = z.Least.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Least")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Least.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Least")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Holding) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + z.Least.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -436,8 +503,8 @@ func (z *Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Quota) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Project.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Project")
@@ -448,6 +515,8 @@ func (z *Quota) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limit")
 		return
 	}
+	o = msgp.AppendBool(o, z.KeepBytes)
+	o = msgp.AppendBool(o, z.KeepFiles)
 	return
 }
 
@@ -476,6 +545,22 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepBytes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepFiles, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepFiles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -490,15 +575,15 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Quota) Msgsize() (s int) {
-	s = 1 + z.Project.Msgsize() + z.Limit.Msgsize()
+	s = 1 + z.Project.Msgsize() + z.Limit.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Recall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Project.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Project")
@@ -515,6 +600,7 @@ func (z *Recall) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ceiling")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Round)
 	return
 }
 
@@ -559,6 +645,14 @@ func (z *Recall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Round")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -573,7 +667,7 @@ func (z *Recall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Recall) Msgsize() (s int) {
-	s = 1 + z.Project.Msgsize() + z.Shard.Msgsize() + msgp.Uint64Size + z.Ceiling.Msgsize()
+	s = 1 + z.Project.Msgsize() + z.Shard.Msgsize() + msgp.Uint64Size + z.Ceiling.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -36,6 +36,18 @@ func (v View) adopting(id ident.Project) (bool, error) {
 	return raw != nil, err
 }
 
+// InAdoption reports whether a project was still being adopted at the snapshot. Only the shard of its top folder knows.
+func (s Snapshot) InAdoption(id ident.Project) (bool, error) {
+	if !s.rows.mark.Tagging {
+		return false, nil
+	}
+	now := View{Map: s.rows.now}
+	if a, _, err := get[account](now.Map, accountKey(id)); err != nil || a.AdoptedAt > s.rows.mark.Pos {
+		return err == nil, err
+	}
+	return now.adopting(id)
+}
+
 // Adopt makes a folder the top of a project, unless it is that already.
 func (t *Txn) Adopt(top ident.Ino) error {
 	if err := t.Propose(top); err != nil {
@@ -146,6 +158,8 @@ func (t *Txn) Dequeue(q QueuedFolder) error {
 	t.delete(q.key())
 	if t.Summary.Tagging--; q.Ino != 0 {
 		t.editAccount(q.Project, func(a *account) { a.Visited++ })
+	} else if t.account(q.Project) != (account{}) { // A proposal that was called off has none.
+		t.editAccount(q.Project, func(a *account) { a.AdoptedAt = t.pos })
 	}
 	return nil
 }

@@ -36,8 +36,10 @@ func (p *planner) mayCross(r *fsop.Rename, from, to *place) (joins ident.Project
 func (p *planner) mayLink(file, dir *fsop.Attr) error {
 	if file.Project != 0 && file.Project != dir.Project {
 		own, err := p.learn(Question{Ino: file.Project.Top(), Adopting: true})
-		if err != nil || own.Ended { // It is then in none, and any may claim it.
+		if err != nil {
 			return err
+		} else if own.Ended {
+			return p.mayClaim(dir.Project)
 		}
 	}
 	if file.Project != 0 || dir.Project == 0 {
@@ -47,6 +49,17 @@ func (p *planner) mayLink(file, dir *fsop.Attr) error {
 		return nil
 	}
 	return p.mayYetJoin(file, dir.Project)
+}
+
+// mayClaim is mayLink for a file whose project has ended. A claim takes no allowance, so only an adoption may make one.
+func (p *planner) mayClaim(heir ident.Project) error {
+	if heir == 0 {
+		return nil
+	}
+	if top, err := p.learn(Question{Ino: heir.Top(), Adopting: true}); err != nil || top.Adopting {
+		return err
+	}
+	return syscall.EXDEV
 }
 
 // mayYetJoin fails with EXDEV if a project's adoption is over, so that an untagged inode is outside it.

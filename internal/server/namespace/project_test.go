@@ -103,7 +103,7 @@ func (x *adoption) expect(want error, c fsop.Change) {
 func (x *adoption) recall(limit *project.Usage) {
 	var recalls []project.Recall
 	must(x.t, x.of(x.show).update(func(t *Txn) (err error) { recalls, err = t.Recalls(x.id, len(x.shards), true); return err }))
-	held := make([]project.Usage, len(recalls))
+	held := make([]project.Holding, len(recalls))
 	for i := range recalls {
 		must(x.t, x.shards[i].update(func(t *Txn) error { held[i] = t.Yield(&recalls[i], nil); return nil }))
 	}
@@ -115,7 +115,7 @@ func (x *adoption) draw(s *testShard, more project.Usage) (deliver func()) {
 	var draw *project.Draw
 	var grant *project.Grant
 	must(x.t, s.update(func(t *Txn) error { draw = t.DrawFor(&OverAllowanceError{x.id, more}); return nil }))
-	must(x.t, x.of(x.show).update(func(t *Txn) (err error) { grant, err = t.Grant(draw, len(x.shards), false); return err }))
+	must(x.t, x.of(x.show).update(func(t *Txn) (err error) { grant, err = t.Grant(draw, len(x.shards)); return err }))
 	return func() { must(x.t, s.update(func(t *Txn) error { t.Accept(x.id, grant); return nil })) }
 }
 

@@ -95,7 +95,8 @@ func (t *Txn) Accept(id ident.Project, grant *project.Grant) {
 
 // Yield answers a recall with what the shard keeps, and from then on it needs a grant for more. It keeps what it holds, and
 // what it has been granted for changes that are waiting. Otherwise two shards could take the last room from each other for ever.
-func (t *Txn) Yield(r *project.Recall, waiting []*OverAllowanceError) (kept project.Usage) {
+func (t *Txn) Yield(r *project.Recall, waiting []*OverAllowanceError) project.Holding {
+	var kept, least project.Usage
 	t.editAccount(r.Project, func(a *account) {
 		if a.Metered = true; r.Serial > a.Serial && RuleRecallVoids.Kept() {
 			a.Allowed, a.Serial = r.Ceiling, r.Serial
@@ -107,8 +108,9 @@ func (t *Txn) Yield(r *project.Recall, waiting []*OverAllowanceError) (kept proj
 			}
 		}
 		a.Allowed = a.Allowed.Min(kept)
+		least, a.Least = a.Least, a.Used
 	})
-	return kept
+	return project.Holding{Bytes: kept.Bytes, Files: kept.Files, Least: least}
 }
 
 func bankKey(id ident.Project) string { return key(classBank, uint64(id)) }
@@ -130,6 +132,12 @@ func (v View) bank(id ident.Project) (bank, error) {
 	return b, err
 }
 
+// Limit returns a project's quota, on the shard of its bank.
+func (v View) Limit(id ident.Project) (project.Usage, error) {
+	b, err := v.bank(id)
+	return b.Limit, err
+}
+
 // usable returns as much of one shard's ceiling as fits in the limit beside those of the others.
 func (b *bank) usable(ceiling project.Usage) project.Usage {
 	return ceiling.Beyond(b.Granted.Beyond(b.Limit))
@@ -137,8 +145,8 @@ func (b *bank) usable(ceiling project.Usage) project.Usage {
 
 // Grant answers a draw from what the bank has not handed out. Beside what is needed, a shard gets as much again as it has
 // used up since the last recall. So a busy shard seldom asks, and about half of what is handed out is used.
-// recalled says that each ceiling is what its shard held at a later moment than the draw tells of.
-func (t *Txn) Grant(d *project.Draw, shards int, recalled bool) (*project.Grant, error) {
+// A refusal here says only that the bank has handed the room out.
+func (t *Txn) Grant(d *project.Draw, shards int) (*project.Grant, error) {
 	b, err := t.bank(d.Project)
 	if err != nil {
 		return nil, err
@@ -148,9 +156,6 @@ func (t *Txn) Grant(d *project.Draw, shards int, recalled bool) (*project.Grant,
 		return nil, err
 	}
 	others, held := b.Granted.Minus(a.Ceiling), d.Held
-	if recalled {
-		held = a.Ceiling
-	}
 	left := b.Limit.Beyond(others.Plus(held))
 	if b.SalvagedAt != t.Summary.SalvagedAt { // grants may have been forgotten
 		left = project.Usage{}
@@ -191,7 +196,7 @@ func (t *Txn) Recalls(id ident.Project, shards int, newLimit bool) (recalls []pr
 }
 
 // Recalled logs the answers to all of Recalls, and a new limit unless that is nil. The bank has granted nothing in between.
-func (t *Txn) Recalled(id ident.Project, recalls []project.Recall, held []project.Usage, limit *project.Usage) error {
+func (t *Txn) Recalled(id ident.Project, recalls []project.Recall, held []project.Holding, limit *project.Usage) error {
 	b, err := t.bank(id)
 	if err != nil {
 		return err
@@ -203,10 +208,10 @@ func (t *Txn) Recalled(id ident.Project, recalls []project.Recall, held []projec
 		if err != nil {
 			return err
 		}
-		if a := (allowance{Ceiling: held[i], Recalled: held[i], Serial: r.Serial}); a != was {
+		if a := (allowance{Ceiling: held[i].Kept(), Recalled: held[i].Kept(), Serial: r.Serial}); a != was {
 			t.put(allowanceKey(id, r.Shard), &a)
 		}
-		next.Granted = next.Granted.Plus(held[i])
+		next.Granted = next.Granted.Plus(held[i].Kept())
 	}
 	if next != b {
 		t.put(bankKey(id), &next)

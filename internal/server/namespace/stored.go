@@ -207,6 +207,10 @@ type account struct {
 	Queued, Visited uint64
 	// Shared is as there too.
 	Shared int64
+	// Least is at most what Used has been at every moment since the last recall. So an earlier release may drop it.
+	Least project.Usage
+	// AdoptedAt is where the adoption ended, on the top folder's shard. It is zero if an earlier release has left it out.
+	AdoptedAt ident.Pos
 }
 
 // bank is a project's quota.

@@ -3,10 +3,11 @@
 package namespace
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization
@@ -783,8 +784,8 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Used.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Used")
@@ -805,6 +806,16 @@ func (z *account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Queued)
 	o = msgp.AppendUint64(o, z.Visited)
 	o = msgp.AppendInt64(o, z.Shared)
+	o, err = z.Least.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Least")
+		return
+	}
+	o, err = z.AdoptedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AdoptedAt")
+		return
+	}
 	return
 }
 
@@ -881,6 +892,22 @@ func (z *account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Least.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Least")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.AdoptedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AdoptedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -895,7 +922,7 @@ func (z *account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *account) Msgsize() (s int) {
-	s = 1 + z.Used.Msgsize() + z.Reserved.Msgsize() + msgp.BoolSize + z.Allowed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + z.Used.Msgsize() + z.Reserved.Msgsize() + msgp.BoolSize + z.Allowed.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.Least.Msgsize() + z.AdoptedAt.Msgsize()
 	return
 }
 

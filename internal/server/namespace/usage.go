@@ -77,7 +77,8 @@ func (t *Txn) account(id ident.Project) account {
 func (t *Txn) editAccount(id ident.Project, edit func(*account)) {
 	was := t.account(id)
 	a := was
-	if edit(&a); a != was {
+	edit(&a)
+	if a.Least = a.Least.Min(a.Used); a != was {
 		t.put(accountKey(id), &a)
 		t.Summary.HasAccounts = true
 	}

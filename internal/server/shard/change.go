@@ -163,6 +163,9 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	if made := answer.Result.Attr.Ino; made != 0 && made.Shard() == o.id && (req.Create != nil && !req.CreatesWhole() || req.Write != nil) {
 		o.leases.NoteOpen(req.Opener(), []ident.Ino{made})
 	}
+	if id := answer.Result.Attr.Project; id != 0 && req.Write != nil && req.Write.IsWriteBack() {
+		accountant{o}.reportStores(id)
+	}
 	contended := o.host.foreground.note(req.Change, o.host.Clock.Now())
 	finish := func(err error) {
 		o.releaseSlot(mine)
@@ -215,7 +218,7 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 // carryOut attempts a change until it loses no race to another transaction. If it returns an unsettled record, the answer
 // may be told only once that record has settled.
 func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
-	if req.Since = 0; !req.Draws || !RuleBirthFollowsGrant.Kept() {
+	if req.Since = 0; !req.Draws {
 		req.Home = o.homeFor(req.Change)
 	}
 	began := fsop.Time(o.host.Clock.Wall().UnixNano())

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -82,7 +83,7 @@ func handlePast(h *Host, method wire.Method[fsop.PastRequest, fsop.PastReply], r
 			return reply, snapshotter{o}.view(ctx, req.Snapshot, func(s namespace.Snapshot) error {
 				inode, err := s.Inode(req.Ino)
 				if err == nil {
-					err = wire.Admit(ctx, inode.Project)
+					err = admitToPast(ctx, s, &inode.Attr)
 				}
 				if err != nil {
 					return err
@@ -94,6 +95,16 @@ func handlePast(h *Host, method wire.Method[fsop.PastRequest, fsop.PastReply], r
 				return addPastInodes(ctx, s, o.id, reply.Entries)
 			})
 		})
+}
+
+// admitToPast takes a folder that was still being adopted for one in no project, since a vendor would get only part of it.
+func admitToPast(ctx context.Context, s namespace.Snapshot, attr *fsop.Attr) error {
+	if attr.Project.Top() == attr.Ino {
+		if adopting, err := s.InAdoption(attr.Project); adopting || err != nil {
+			return cmp.Or(err, wire.Admit(ctx, 0))
+		}
+	}
+	return wire.Admit(ctx, attr.Project)
 }
 
 func addPastInodes(ctx context.Context, s namespace.Snapshot, shard ident.Shard, entries []fsop.DirEntry) error {

@@ -3,20 +3,18 @@ package shard_test
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/server/shard"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -174,45 +172,39 @@ func TestTheRoomThatARemovalMakesCanBeUsedAtOnce(t *testing.T) {
 	if count := refusals(); count > 0 {
 		t.Errorf("%d creates were refused after a removal had made room", count)
 	}
-	for _, needed := range []*rule.Rule{shard.RuleBirthFollowsGrant, shard.RuleResolveBeforeYield} {
-		restore := needed.Omit()
-		count := refusals()
-		if restore(); count == 0 {
-			t.Errorf("nothing went wrong without the rule that %s", needed.Name())
-		}
-		t.Logf("%d refusals without the rule that %s", count, needed.Name())
+	defer shard.RuleResolveBeforeYield.Omit()()
+	if refusals() == 0 {
+		t.Error("nothing went wrong without the rule")
 	}
 }
 
-// Each worker has at most one file, and the project has room for one each.
-func TestWorkersThatRaceForTheLastRoomAreNotRefused(t *testing.T) {
-	knownbug.OnRequest(t, "P10")
-	simulate(t, simcluster.Options{Seed: 85, Shards: 3}, func(w world) {
-		const workers = 6
+func TestAFileOfARemovedProjectIsNotLinkedPastAQuota(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 86, Shards: 4}, func(w world) {
 		c := w.client("artist")
-		show, shots := w.create(c, ident.Root, "show", syscall.S_IFDIR), make([]ident.Ino, 3)
-		for i := range shots {
-			shots[i] = w.folderBornOn(c, show, fmt.Sprint(i), ident.Shard(i))
+		texture, reef := w.lendToAShowThatEnds(c), w.create(c, ident.Root, "reef", syscall.S_IFDIR)
+		w.adopt("reef")
+		w.setQuota("reef", 10, project.Unlimited)
+		if _, err := c.Link(w.ctx, root, fsop.Link{Ino: texture, Dir: reef, Name: "texture"}); !errors.Is(err, syscall.EXDEV) {
+			w.Errorf("the link gives %v", err)
 		}
-		w.setQuota("show", project.Unlimited, w.adopt("show").Files+workers)
-		w.Net.SetDelay(0, 5*time.Millisecond)
-		var all sync.WaitGroup
-		for i := range workers {
-			name := fmt.Sprint("worker", i)
-			c := w.client(name)
-			all.Go(func() {
-				for round := 0; round < 7000 && !w.Failed(); round++ {
-					shot := shots[rand.IntN(len(shots))]
-					_, err := c.Create(w.ctx, root, fsop.Create{Dir: shot, Name: name, Mode: syscall.S_IFREG | 0o644})
-					if time.Sleep(rand.N(150 * time.Millisecond)); err == nil {
-						err = c.Remove(w.ctx, root, fsop.Remove{Dir: shot, Name: name})
-					}
-					if err != nil {
-						w.Errorf("in round %d, %s got %v", round, name, err)
-					}
-				}
-			})
+	})
+}
+
+func TestTwoCommandsAtOnceEachSetTheirLimit(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 4}, func(w world) {
+		w.create(w.client("artist"), ident.Root, "show", syscall.S_IFDIR)
+		w.adopt("show")
+		projects, err := w.Admin().Projects(w.ctx)
+		w.must(err)
+		defer projects.Close()
+		w.Net.SetDelay(time.Millisecond, time.Millisecond)
+		var both errgroup.Group
+		for _, limits := range [][2]*int64{{new(int64(100)), nil}, {nil, new(int64(7))}} {
+			both.Go(func() error { _, err := projects.SetQuota(w.ctx, "/show", limits[0], limits[1]); return err })
 		}
-		all.Wait()
+		w.must(both.Wait())
+		if show, err := projects.Find(w.ctx, "/show"); err != nil || show.QuotaBytes == nil || show.QuotaFiles == nil {
+			w.Errorf("the project is %+v, with %v", show, err)
+		}
 	})
 }
