@@ -15,9 +15,9 @@ const (
 	yieldWithin = 5 * time.Millisecond
 )
 
-// brakes delays the requests of slowed users. The kernel holds a folder's lock throughout a change of its names, and a page's
-// throughout its fill. Such a request is delayed only until a user who is not slowed wants that folder or file. The time is
-// then owed, and the thread pays it at its next close.
+// brakes delays the requests of slowed users. The kernel holds a folder's lock throughout a change of its names, a file's
+// throughout a write, and a page's throughout its fill. Such a request is delayed only until a user who is not slowed, or another
+// worker, wants that folder or file. The time is then owed, and the thread pays it at its next close.
 type brakes struct {
 	// uses has the last requests of users who are not slowed. Its length is a prime, and a node that collides replaces another.
 	uses [16381]struct {
@@ -69,7 +69,7 @@ func (b *brakes) apply(fs *fileSystem, r *request, bytes int, mayWait bool) {
 			b.delayUnlessShared(fs, r, delay)
 		}
 	case fusedev.Create, fusedev.Mknod, fusedev.Mkdir, fusedev.Symlink, fusedev.Link, fusedev.Unlink, fusedev.Rmdir,
-		fusedev.Setattr, fusedev.Setxattr, fusedev.Removexattr:
+		fusedev.Setattr, fusedev.Setxattr, fusedev.Removexattr, fusedev.Write, fusedev.Fallocate, fusedev.CopyRange:
 		b.delayUnlessShared(fs, r, delay)
 	default:
 		r.Delay(delay)
@@ -81,7 +81,8 @@ func (b *brakes) delayUnlessShared(fs *fileSystem, r *request, delay time.Durati
 		b.threads.Clear()
 	}
 	call := brakedCall{until: time.Now().Add(delay)}
-	if n := fs.node(r.Node()); n != nil && n.isDir {
+	n := fs.node(r.Node())
+	if n != nil && n.isDir {
 		call.folder = r.Node()
 		_ = fs.conn.DropAttr(call.folder) // Whoever comes to the folder must then ask, before it waits for the lock.
 	}
@@ -89,9 +90,19 @@ func (b *brakes) delayUnlessShared(fs *fileSystem, r *request, delay time.Durati
 	if last, _ := known.(brakedCall); call.folder != 0 && call.folder != last.folder { // Somebody may have come unseen.
 		return
 	}
-	for time.Now().Before(call.until) && !b.isShared(r.Node()) && r.Context().Err() == nil {
+	for time.Now().Before(call.until) && !b.isShared(r.Node()) && !isAwaitedElsewhere(n) && r.Context().Err() == nil {
 		r.Delay(min(time.Until(call.until), yieldWithin))
 	}
+}
+
+// isAwaitedElsewhere reports whether another worker waits for a long write, which would be torn if it took much longer.
+func isAwaitedElsewhere(n *node) bool {
+	if n == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.call != nil && n.call.lease.Recalled()
 }
 
 func (b *brakes) followThread(fs *fileSystem, r *request) {

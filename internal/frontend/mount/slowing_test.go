@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -79,4 +80,52 @@ func mkdirsIn(f folder, count int) (err error) {
 		err = os.Mkdir(f.path(fmt.Sprint(i)), 0o755)
 	}
 	return err
+}
+
+func TestASlowedAppendStaysWholeAndHoldsUpNoOtherWorker(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t)
+	a.write("log", "")
+	must(t, os.Chmod(a.path("log"), 0o666))
+	a.slow(20074)
+	long, appended := strings.Repeat("x", 12<<20), make(chan error, 1)
+	go func() { appended <- as(20074, 20074, nil, func() error { return addTo(a.path("log"), long) }) }()
+	for size := int64(0); size == 0 && len(appended) == 0; time.Sleep(time.Millisecond) {
+		info, err := os.Stat(a.path("log"))
+		must(t, err)
+		size = info.Size()
+	}
+	must(t, addTo(b.path("log"), "rival"))
+	must(t, <-appended)
+	log, err := os.ReadFile(b.path("log"))
+	must(t, err)
+	wantEqual(t, "where the rival's bytes are", strings.Index(string(log), "rival"), len(long))
+}
+
+func TestASlowedWriterHoldsUpNobodyInItsFile(t *testing.T) {
+	needRoot(t)
+	_, a := twoMounts(t, mount.RuleShortSlowing)
+	a.write("log", "")
+	must(t, os.Chmod(a.path("log"), 0o666))
+	a.slow(20075)
+	written := make(chan error, 1)
+	must(t, addTo(a.path("log"), "first"))
+	go func() {
+		written <- as(20075, 20075, nil, func() error { return addTo(a.path("log"), "slowed", "last") })
+	}()
+	for len(written) == 0 {
+		began := time.Now()
+		must(t, addTo(a.path("log"), "other"))
+		wantEqual(t, "whether another user's write waited out a delay", time.Since(began) > mount.LongSlowing/2, false)
+	}
+	must(t, <-written)
+}
+
+// addTo appends each text in one call.
+func addTo(path string, texts ...string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	for i := 0; i < len(texts) && err == nil; i++ {
+		_, err = file.WriteString(texts[i])
+	}
+	return errors.Join(err, file.Close())
 }
