@@ -65,6 +65,9 @@ its latest events and for the names of folders. With no node running, a path sta
 			if target.dir == "" && target.bucket.URL == "" {
 				return misuse(cmd, errors.New("name the cluster: a local one with --dir, any other with --bucket and --credential"))
 			}
+			if !query.Until.IsZero() && !query.Until.After(query.Since) {
+				return misuse(cmd, fmt.Errorf("--until must be later than --since, which is %s", query.Since.Format(time.DateTime)))
+			}
 			var result *auditsearch.Result
 			var notes []string
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
@@ -85,8 +88,8 @@ its latest events and for the names of folders. With no node running, a path sta
 		},
 	}
 	flags := cmd.Flags()
-	flags.Func("since", "leave out what is older than this `time`, such as 168h, 2030-01-31 or 2030-01-31T22:00:00Z (default 24h)", setTime(&query.Since))
-	flags.Func("until", "leave out what is newer than this `time`", setTime(&query.Until))
+	flags.Func("since", "leave out what is older than this `time`, such as 168h, 2030-01-31 or 2030-01-31T22:00:00Z (default 24h)", setTime(&query.Since, 0))
+	flags.Func("until", "leave out what is newer than this `time`; a day counts whole", setTime(&query.Until, 1))
 	flags.StringVar(&query.Path, "path", "", "only what concerns this `path` from the tree's root, or anything below it")
 	flags.Func("user", "only the changes of this `user`", setUser(&user))
 	flags.StringVar(&query.Host, "host", "", "only what came from the host with this `name` or address")
@@ -107,13 +110,18 @@ func opNames() string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(event.Ops), "[]"), " ", ", ")
 }
 
-func setTime(moment *time.Time) func(string) error {
+// setTime takes a bare day for the midnight that is some days after its start.
+func setTime(moment *time.Time, days int) func(string) error {
 	return func(text string) (err error) {
 		if age := period(0); age.Set(text) == nil && age >= 0 {
 			*moment = time.Now().Add(-time.Duration(age))
 			return nil
 		}
-		for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {
+		if day, err := time.ParseInLocation(time.DateOnly, text, time.Local); err == nil {
+			*moment = day.AddDate(0, 0, days)
+			return nil
+		}
+		for _, layout := range []string{time.RFC3339, time.DateTime} {
 			if *moment, err = time.ParseInLocation(layout, text, time.Local); err == nil {
 				return nil
 			}
@@ -133,18 +141,43 @@ func searchLog(ctx context.Context, cluster *admin.Cluster, query auditsearch.Qu
 	if err := cluster.ShipEvents(ctx); err != nil && current.Policy.Audit {
 		notes = append(notes, fmt.Sprintf("The last minute's events may not all be in the bucket yet: %v", err))
 	}
-	var tree *survey.Namer
-	if router, err := cluster.Router(ctx); err == nil {
-		defer router.Close()
-		tree = &survey.Namer{Shards: survey.Shards{Router: router, Client: cluster.Client}}
-	} else {
-		notes = append(notes, fmt.Sprintf("Paths are not whole, since the tree cannot be read: %v", err))
+	result, err := searchWithTree(ctx, cluster, query)
+	if errors.Is(err, errNoTree) {
+		notes = append(notes, fmt.Sprintf("Paths are not whole, since %v", err))
+		result, err = auditsearch.Search(ctx, cluster.Bucket, nil, query)
 	}
-	result, err := auditsearch.Search(ctx, cluster.Bucket, tree, query)
-	if err == nil && result.Unplaced > 0 {
+	if err != nil {
+		return nil, notes, err
+	}
+	if result.Unplaced > 0 {
 		notes = append(notes, fmt.Sprintf("%d events have no whole path, and may concern this one: search without --path to see them.", result.Unplaced))
 	}
-	return result, notes, err
+	if len(result.Found) == 0 {
+		notes = append(notes, fmt.Sprintf("No event since %s matches.", query.Since.Format(time.DateTime)))
+	}
+	if len(result.Found) == 0 && !result.Switched.IsZero() {
+		notes = append(notes, fmt.Sprintf("The log was turned on or off at %s, and lacks what happened while it was off.", result.Switched.Local().Format(time.DateTime)))
+	}
+	return result, notes, nil
+}
+
+var errNoTree = errors.New("the tree cannot be read")
+
+// namingPatience outlasts a failover or a resize.
+const namingPatience = 15 * time.Second
+
+func searchWithTree(ctx context.Context, cluster *admin.Cluster, query auditsearch.Query) (*auditsearch.Result, error) {
+	router, err := cluster.Router(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoTree, err)
+	}
+	defer router.Close()
+	tree := &survey.Namer{Shards: survey.Shards{Router: router, Client: cluster.Client}, Patience: namingPatience}
+	result, err := auditsearch.Search(ctx, cluster.Bucket, tree, query)
+	if errors.Is(err, survey.ErrNoAnswer) {
+		err = fmt.Errorf("%w: %w", errNoTree, err)
+	}
+	return result, err
 }
 
 func printEvents(out io.Writer, all []auditsearch.Found, asJSON bool) error {

@@ -27,7 +27,7 @@ const MaxFound = 1_000_000
 // Query says which events are wanted. Each zero field lets all pass.
 type Query struct {
 	Since, Until time.Time
-	// Path is from the root. An event passes if it concerns that path, or anything below it, or takes away a folder above it.
+	// Path is from the root. An event passes if it concerns that path, or anything below it, or moves a folder above it.
 	Path string
 	User *uint32
 	// Host is a host's name or address, and Credential a credential's name or serial.
@@ -49,22 +49,28 @@ type Result struct {
 	Damaged []string
 	// Unplaced counts the events that were left out only because their paths are not whole.
 	Unplaced int
+	// Switched is the last time since the start of the query at which the log was turned on or off, or zero.
+	Switched time.Time
 }
 
 func (q *Query) admits(e *event.Event) bool {
 	return !e.Time.Before(q.Since) && (q.Until.IsZero() || e.Time.Before(q.Until)) &&
 		(q.User == nil || e.User != nil && *e.User == *q.User) &&
-		(len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op) || isPrivate(e.To) && slices.Contains(q.Ops, event.Remove)) &&
+		(len(q.Ops) == 0 || slices.Contains(q.Ops, e.Op) || removes(e) && slices.Contains(q.Ops, event.Remove)) &&
 		(q.Host == "" || q.Host == e.Addr || wire.Evicts([]string{q.Host}, string(e.Client))) &&
 		(q.Credential == "" || q.Credential == string(e.Credential) || q.Credential == e.Serial)
 }
+
+// removes reports whether a rename has taken a name from a file or a tree for good.
+func removes(e *event.Event) bool { return isPrivate(e.To) || e.Op == event.Rename && e.Other != 0 }
 
 func (q *Query) admitsPaths(f *Found) bool {
 	wanted := event.Text(path.Join("/", q.Path))
 	within := func(inner, outer event.Text) bool {
 		return outer != "" && strings.HasPrefix(string(inner)+"/", string(outer)+"/")
 	}
-	return q.Path == "" || wanted == "/" && f.Path != "" || within(f.Path, wanted) || within(f.NewPath, wanted) || f.From.Name != "" && within(wanted, f.Path)
+	return q.Path == "" || wanted == "/" && f.Path != "" || within(f.Path, wanted) || within(f.NewPath, wanted) ||
+		f.From.Name != "" && (within(wanted, f.Path) || within(wanted, f.NewPath))
 }
 
 // Search reads the log two or three times, so that it need keep only what it finds and the moves that bear on that. tree may
@@ -95,6 +101,9 @@ func Search(ctx context.Context, b bucket.Bucket, tree *survey.Namer, q Query) (
 	past.sort()
 	result := new(Result)
 	result.Damaged, err = auditlog.Read(ctx, b, keys, func(e *event.Event) error {
+		if auditlog.IsSwitch(e) && e.Time.After(q.Since) && e.Time.After(result.Switched) {
+			result.Switched = e.Time
+		}
 		if !q.admits(e) {
 			return nil
 		}

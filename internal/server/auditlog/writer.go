@@ -61,14 +61,21 @@ type Writer struct {
 	shipChanges      Shipper
 	urgent, shipping chan struct{}
 
-	mu      sync.Mutex
-	waiting map[event.Event]time.Time // Each is there once, without its time, however often it has happened.
-	dropped int
+	mu       sync.Mutex
+	waiting  map[occurrence]time.Time
+	commands uint64
+	dropped  int
+}
+
+// occurrence is an event without its time. Only a command has a number, so a connection waits once, however often it is made.
+type occurrence struct {
+	event.Event
+	number uint64
 }
 
 // NewWriter returns a writer that is off.
 func NewWriter(options Options) *Writer {
-	return &Writer{Options: options, urgent: make(chan struct{}, 1), shipping: make(chan struct{}, 1), waiting: map[event.Event]time.Time{}}
+	return &Writer{Options: options, urgent: make(chan struct{}, 1), shipping: make(chan struct{}, 1), waiting: map[occurrence]time.Time{}}
 }
 
 // Serve gives the writer its node's shards, and has it answer Ship. It comes before Run and Flush.
@@ -109,6 +116,11 @@ func (w *Writer) Commanded(peer wire.Peer, method string, request any) {
 	}
 }
 
+// IsSwitch reports whether an event is the command to turn the log on or off.
+func IsSwitch(e *event.Event) bool {
+	return e.Op == event.Command && strings.HasPrefix(string(e.Detail), "change-policy ") && strings.Contains(string(e.Detail), "'Audit':")
+}
+
 // folderOf returns the folder that a command concerns, or zero.
 func folderOf(request any) ident.Ino {
 	switch r := request.(type) {
@@ -121,9 +133,13 @@ func folderOf(request any) ident.Ino {
 }
 
 func (w *Writer) note(op event.Op, peer wire.Peer, folder ident.Ino, detail string) {
-	e := event.Event{Op: op, Actor: event.ActorOf(peer), Ino: folder, IsDir: folder != 0, Detail: event.Text(detail)}
+	e := occurrence{Event: event.Event{Op: op, Actor: event.ActorOf(peer), Ino: folder, IsDir: folder != 0, Detail: event.Text(detail)}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if op == event.Command {
+		w.commands++
+		e.number = w.commands
+	}
 	if len(w.waiting) >= mostWaiting {
 		w.dropped++
 	} else if w.waiting[e].IsZero() {
@@ -174,7 +190,7 @@ func (w *Writer) store(ctx context.Context, events []event.Event) error {
 	w.mu.Unlock()
 	for e, at := range taken {
 		e.Time = at
-		events = append(events, e)
+		events = append(events, e.Event)
 	}
 	if len(events) == 0 {
 		return nil
@@ -195,7 +211,7 @@ func (w *Writer) store(ctx context.Context, events []event.Event) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.DeleteFunc(w.waiting, func(e event.Event, _ time.Time) bool { return !taken[e].IsZero() })
+	maps.DeleteFunc(w.waiting, func(e occurrence, _ time.Time) bool { return !taken[e].IsZero() })
 	w.dropped -= dropped
 	return nil
 }

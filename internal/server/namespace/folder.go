@@ -12,7 +12,7 @@ const SmallFileBytes = 512 << 10
 // Folder returns where a small file was made. It is zero for a large one, and for one of format 1.
 func (v View) Folder(ino ident.Ino) (ident.Ino, error) {
 	node, _, err := get[inode](v.Map, inodeKey(ino))
-	if node.Size > SmallFileBytes {
+	if node.Size > SmallFileBytes || node.Type() != syscall.S_IFREG {
 		return 0, err
 	}
 	return node.Folder, err

@@ -170,13 +170,11 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 		born.Mode &^= syscall.S_ISGID
 	}
 	born.Inherit(&at.dir, c.Umasked)
-	switch born.Type() {
-	case syscall.S_IFREG:
-		born.Parent = c.Dir // which becomes its Folder
-	case syscall.S_IFIFO, syscall.S_IFSOCK:
+	switch born.Parent = c.Dir; born.Type() { // That becomes its Folder, unless it is a folder itself.
+	case syscall.S_IFREG, syscall.S_IFIFO, syscall.S_IFSOCK:
 	case syscall.S_IFDIR:
 		born.Mode = born.Mode&^(syscall.S_ISUID|syscall.S_ISGID) | at.dir.Mode&syscall.S_ISGID
-		born.Nlink, born.Parent = 2, c.Dir
+		born.Nlink = 2
 	case syscall.S_IFLNK:
 		if c.Target == "" {
 			return nil, syscall.ENOENT

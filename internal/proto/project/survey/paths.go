@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
@@ -18,8 +21,24 @@ import (
 // Namer finds the names of inodes. It lists each folder above them once, and so is good for one moment only.
 type Namer struct {
 	Shards
+	// Patience, unless zero, is how long a call may take before it fails with ErrNoAnswer.
+	Patience time.Duration
+
 	attrs map[ident.Ino]fsop.Attr
 	names map[ident.Ino]map[ident.Ino]event.Text // by folder, then by inode
+}
+
+// ErrNoAnswer means that a Namer has given up on a shard.
+var ErrNoAnswer = errors.New("a shard is not served")
+
+func call[Req, Resp any](ctx context.Context, n *Namer, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (*Resp, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(n.Patience, math.MaxInt64), ErrNoAnswer)
+	defer cancel()
+	reply, err := route.Call(ctx, n.Router, n.Client, method, shard, req)
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return reply, err
 }
 
 // Path returns a folder's path, as PathBy does.
@@ -92,7 +111,7 @@ func once[T any](answers *map[ident.Ino]T, ino ident.Ino, ask func() (T, error))
 
 func (n *Namer) attr(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
 	return once(&n.attrs, ino, func() (fsop.Attr, error) {
-		reply, err := route.Call(ctx, n.Router, n.Client, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino})
+		reply, err := call(ctx, n, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino})
 		if err != nil {
 			return fsop.Attr{}, err
 		}
@@ -103,7 +122,7 @@ func (n *Namer) attr(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
 func (n *Namer) list(ctx context.Context, dir ident.Ino) (map[ident.Ino]event.Text, error) {
 	names := map[ident.Ino]event.Text{}
 	for request := (fsop.ListRequest{Dir: dir}); ; {
-		page, err := route.Call(ctx, n.Router, n.Client, fsop.List, dir.Shard(), &request)
+		page, err := call(ctx, n, fsop.List, dir.Shard(), &request)
 		if err != nil {
 			return nil, err
 		}
