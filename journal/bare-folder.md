@@ -18,7 +18,19 @@ K9 and K10 had been of the same kind. Each fix had closed one way for the folder
 3. **After its timeout the mount is made anyway,** and calls wait, as in any later outage. A refusal, such as a wrong credential, still fails.
 4. **The keeper is [a service of its own](systemd-store.md).** It has no default dependencies, so a shutdown ends it only by unmounting.
 
-The first and third hold only for folders in fstab and for the packaged service. A mount by hand should fail on a mistyped address, and leave a folder that `rmdir` can remove.
+The third holds only for folders in fstab and for the packaged service, since a mount by hand should fail on a mistyped address.
+
+## How far the protection goes
+At first a mount by hand had none, which was [a bug](bugs/Y4-frames-land-on-the-local-disk.md).
+
+| the folder | what is done | why no more |
+| --- | --- | --- |
+| is in fstab, or has `--protect-folder` | It and all that is in it become immutable. | |
+| is empty, and root mounts | It becomes immutable. | |
+| is empty, and below `/tmp` or another sticky folder | It loses its write permission. | Scripts and the system's cleaner must be able to remove it. |
+| is empty, and a user mounts, or its disk lacks the flag | It loses its write permission. | The flag cannot be set. `fusermount3` wants that permission, so it is lent for the moment of the mount. |
+| has files, and is mounted by hand | The mount prints a warning. | `shoal mount /home`, typed by mistake, must not freeze every home. A protected folder never gets files. |
+| is on a network file system | Nothing is done. | Other machines use it, and frames there are on no worker's disk. |
 
 ## Passed over
 These were reasoned, and not built.
@@ -44,7 +56,7 @@ The helper is inside that group, so it opens the folder, and the server mounts t
 The first build passed when the helper was run by hand, and failed from fstab: `mount` gives its helpers no `PATH`, so `systemd-run` was not found. The job in that run got EPERM, where it would have written to the local disk.
 
 ## Left
-- Until the helper has run once, the folder is not immutable. Subfolders that are already there stay writable, and a local file system may lack the flag. The helper reports both.
+- Until a mount has been tried once, the folder is not protected. A missing write permission does not stop root.
 - A job with no order that starts before the mount finds an empty folder.
 - `df` waits on a cut-off worker, because it calls `stat` on the root. To answer that without a lease would give stale attributes to every other program.
 

@@ -4,42 +4,136 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
 // immutableFlag is FS_IMMUTABLE_FL, which `chattr +i` sets.
 const immutableFlag = 0x10
 
+// protection says how far a mount goes to keep jobs off the local folder beneath it.
+type protection bool
+
+const (
+	// byDefault leaves alone a folder that has files, since it may have been named by mistake. It also leaves a temporary one removable.
+	byDefault protection = false
+	asked     protection = true
+)
+
 // protectOrWarn goes on after a failure, since a worker is safer with its mount than without.
-func protectOrWarn(dir string) {
-	if err := protectFolder(dir); err != nil && isFirstProcess() {
+func protectOrWarn(dir string, how protection) {
+	if err := protectFolder(dir, how); err != nil && isFirstProcess() {
 		fmt.Fprintf(os.Stderr, "shoal: jobs can write to the local disk at %s while it is not mounted: %v\n", dir, err)
 	}
 }
 
 // protectFolder makes the local folder beneath a mount point immutable, so that not even root can make a file there while
-// the tree is not mounted. That lasts through reboots, and hinders no mount. If the folder is not empty, its subfolders
-// stay open to jobs, which is reported as an error.
-func protectFolder(dir string) error {
+// the tree is not mounted. That lasts through reboots, and hinders no mount. Where that cannot be done, it takes the
+// folder's write permission away, which stops everyone but root.
+func protectFolder(dir string, how protection) error {
 	folder, err := openBareFolder(dir)
-	if err != nil {
+	if errors.Is(err, unix.EPERM) && fusedev.TopMount(realPath(dir)) == nil {
+		folder, err = os.OpenFile(dir, unix.O_DIRECTORY, 0)
+	}
+	if err != nil && how == byDefault { // The mount says what is wrong with the folder.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer folder.Close()
-	flags, err := unix.IoctlGetUint32(int(folder.Fd()), unix.FS_IOC_GETFLAGS)
+	if !isLocal(folder) { // Other machines may be using it.
+		return nil
+	}
+	names, err := folder.Readdirnames(1)
+	switch empty := errors.Is(err, io.EOF); {
+	case !empty && how == byDefault:
+		return errors.Join(err, fmt.Errorf("the local folder has %q: empty it, or give --protect-folder", names))
+	case how == byDefault && (os.Geteuid() != 0 || isTemporary(realPath(dir))):
+		return makeReadOnly(folder)
+	case !empty && isFirstProcess():
+		fmt.Fprintf(os.Stderr, "shoal: the local folder has %q, perhaps from a job that ran without the mount: unmount, run chattr -R -i on %s, and empty it\n", names, dir)
+	}
+	if err := makeImmutable(folder); err != nil {
+		return errors.Join(err, makeReadOnly(folder))
+	}
+	return protectLeftovers(folder)
+}
+
+// isLocal reports whether a folder is on this machine's own disk or in its memory.
+func isLocal(folder *os.File) bool {
+	const zfsMagic = 0x2fc12fc1
+	var kind unix.Statfs_t
+	if unix.Fstatfs(int(folder.Fd()), &kind) != nil {
+		return false
+	}
+	switch kind.Type {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic,
+		unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
+
+// isTemporary reports whether a real path lies below a sticky folder, as /tmp is, or below $TMPDIR.
+func isTemporary(dir string) bool {
+	for temporary := realPath(os.TempDir()); dir != "/"; {
+		dir = filepath.Dir(dir)
+		if info, err := os.Stat(dir); dir == temporary || err == nil && info.Mode()&fs.ModeSticky != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func makeReadOnly(folder *os.File) error {
+	info, err := folder.Stat()
+	if err == nil && info.Mode()&0o222 != 0 {
+		err = folder.Chmod(info.Mode() &^ 0o222)
+	}
+	if err != nil && unix.Faccessat(int(folder.Fd()), ".", unix.W_OK, 0) == nil { // It is neither immutable nor on a read-only disk.
+		return err
+	}
+	return nil
+}
+
+func makeImmutable(file *os.File) error {
+	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
 	if err == nil && flags&immutableFlag == 0 {
-		err = unix.IoctlSetPointerInt(int(folder.Fd()), unix.FS_IOC_SETFLAGS, int(flags|immutableFlag))
+		err = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|immutableFlag))
 	}
 	if err != nil && !errors.Is(err, unix.EROFS) {
 		return fmt.Errorf("make the folder immutable: %w", err)
 	}
-	if names, err := folder.Readdirnames(1); !errors.Is(err, io.EOF) {
-		return errors.Join(err, fmt.Errorf("the local folder has %q, perhaps from a job that ran without the mount: unmount, run chattr -i on the folder, and empty it", names))
-	}
 	return nil
+}
+
+// protectLeftovers makes the folders and files immutable that jobs have left in a bare folder, since the next jobs have the same paths.
+func protectLeftovers(folder *os.File) error {
+	const most = 100_000
+	root, err := os.OpenRoot(fmt.Sprint("/proc/self/fd/", folder.Fd()))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	seen := 0
+	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		if seen++; seen > most {
+			return fmt.Errorf("the local folder has over %d files", most)
+		} else if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := root.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return makeImmutable(file)
+	})
 }
 
 // openBareFolder opens the folder beneath all mounts on a path, and asks nothing of those. It goes through a private copy

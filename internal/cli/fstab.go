@@ -42,10 +42,10 @@ func helperArgs(args []string) ([]string, error) {
 	source, dir, remount := flags.Arg(0), flags.Arg(1), slices.Contains(*options, "remount")
 	translated := []string{"mount", "--detach", "--addr", source, "--source", source}
 	if isInFstab(dir) {
-		translated = append(translated, "--keep-trying")
-		// This comes before anything that can fail. A server does it too, so that `shoal remount` protects an older mount.
+		translated = append(translated, "--keep-trying", "--protect-folder=false")
+		// The protection comes here, before anything that can fail. A server does it too, so that `shoal remount` protects an older mount.
 		if !*fake && !slices.Contains(*options, "protect-folder=false") {
-			protectOrWarn(dir)
+			protectOrWarn(dir, asked)
 		}
 	}
 	known := mountCommand().Flags()

@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	"github.com/coreos/go-systemd/v22/unit"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
 // generatorName is the name under which systemd runs this program, at boot and at each daemon-reload.
@@ -59,6 +62,10 @@ func isInFstab(dir string) bool {
 	mounts := fstabMounts()
 	if mounts[filepath.Clean(dir)] != nil {
 		return true
+	}
+	// A line's folder may lie in the very mount that this process has yet to serve.
+	if top := fusedev.TopMount(dir); top != nil && top.FSType == mount.Type && !isFirstProcess() {
+		return false
 	}
 	for listed := range mounts {
 		if realPath(listed) == dir { // mount(8) gives its helper the real path.

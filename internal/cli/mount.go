@@ -54,8 +54,8 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 			if keepTrying {
 				o.Client.GoOnAfter, _ = cmd.Flags().GetDuration(timeoutFlag) // The flag exists.
 			}
-			if protect && isFirstProcess() {
-				protectOrWarn(args[0])
+			if protect && isFirstProcess() && d.tetherPath == "" {
+				protectOrWarn(args[0], protection(cmd.Flags().Changed(protectFlag)))
 			}
 			link, err := keeper.Inherit()
 			switch {
@@ -94,10 +94,10 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""
 	flags.BoolVar(&background, "detach", false, "return once the tree is usable, and serve it in the background")
-	// These two are off because a mount by hand should fail on a wrong address, and leave its folder as it found it. fstab
-	// and the service turn them on, as should whatever mounts under jobs. See journal/bare-folder.md.
+	// --keep-trying is off because a mount by hand should fail on a wrong address. fstab and the service turn it on,
+	// as should whatever mounts under jobs. See journal/bare-folder.md.
 	flags.BoolVar(&keepTrying, "keep-trying", false, "if no node answers within --timeout, mount all the same, and have calls wait for the cluster; the default for a folder in /etc/fstab")
-	flags.BoolVar(&protect, "protect-folder", false, "make the local folder immutable, as chattr +i does, so that no job writes to it while the tree is not mounted; the default for a folder in /etc/fstab")
+	flags.BoolVar(&protect, protectFlag, true, "make the local folder immutable, as chattr +i does, so that no job writes to it while the tree is not mounted; without root, or in a temporary folder unless this flag is given, only take its write permission away")
 	flags.BoolVar(&o.NoExec, "noexec", false, "refuse to run programs from the tree")
 	flags.StringVar(&o.Source, "source", "", "the `name` that the table of mounts shows")
 	flags.Lookup("source").Hidden = true
@@ -106,7 +106,7 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	return addTimeout(cmd, 30*time.Second)
 }
 
-const writableMappingsFlag, saveOnCloseFlag = "writable-mappings", "save-on-close"
+const writableMappingsFlag, saveOnCloseFlag, protectFlag = "writable-mappings", "save-on-close", "protect-folder"
 
 // defaultSwitch takes a flag from the environment, unless it was given.
 func defaultSwitch(cmd *cobra.Command, flag, variable string) error {

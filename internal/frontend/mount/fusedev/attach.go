@@ -175,6 +175,7 @@ func mountAsUser(opts Options, options string) (int, error) {
 	if opts.NoExec {
 		options += ",noexec"
 	}
+	defer lendWritePermission(opts.Dir)()
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
@@ -197,6 +198,23 @@ func mountAsUser(opts Options, options string) (int, error) {
 		}
 	}
 	return 0, errors.New(fusermount + " sent no device")
+}
+
+// lendWritePermission gives a folder that is closed to jobs the permission that fusermount3 asks for, until the result is
+// called. If that fails, fusermount3 says what is wrong.
+func lendWritePermission(dir string) (takeBack func()) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return func() {}
+	}
+	info, err := folder.Stat()
+	lent := err == nil && info.Mode()&unix.S_IWUSR == 0 && folder.Chmod(info.Mode()|unix.S_IWUSR) == nil
+	return func() {
+		if lent {
+			_ = folder.Chmod(info.Mode())
+		}
+		folder.Close()
+	}
 }
 
 func run(helper *exec.Cmd) error {
