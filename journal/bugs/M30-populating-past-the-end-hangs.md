@@ -10,6 +10,6 @@
 
 **What was rejected,** by reasoning alone. A short answer to the fill lowers the size too, but it leaves a page of zeros, which can be mapped if a drop has voided the lowering.
 
-**What remains.** Lowering the size drops the file's pages, also those of an `mlock`, and they are fetched again. The kernel also discards changed private pages past the new size, a moment after it has set that (`truncate_pagecache`). So a private store could be undone if, within that moment, the file grows and a job changes one of the new pages. That follows from the kernel's logic, and has been neither seen nor tested.
+**What it caused.** The look-up could undo a raise ([F5](F5-a-mapping-sticks-at-an-old-end.md)), or a private store ([F6](F6-a-private-change-is-undone.md)).
 
 **Test.** `mount.TestPopulatingAMappingPastTheEndReturns`, `TestWithoutTrimmingItsBackingFilePopulatingAMappingHangs` and `TestAMappingFollowsEveryChangeBesideCallsThatPopulate`.

@@ -215,7 +215,7 @@ func (b *backedOpens) Open(r *request) uint64 {
 	return *id
 }
 
-// Fill implements backing.Mapper. It needs no size in the kernel, so it waits for nothing but the lease on the pages.
+// Fill implements backing.Mapper. It needs no size in the kernel, so it waits only for the lease on the pages, and for unsaved writes.
 func (b *backedOpens) Fill(r *request) {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
 	h, buf := b.fs.handle(in.Fh), r.Space(in.Size)
@@ -227,6 +227,9 @@ func (b *backedOpens) Fill(r *request) {
 	defer done()
 	var data []byte
 	err := b.fs.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
+		if err = h.node.awaitWriteBacks(ctx); err != nil {
+			return err
+		}
 		if data, err = h.Fill(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
 			if uint64(len(buf)) == pageSize { // a fault asks for its page alone once read-ahead has been refused
 				h.node.trimBacking()
@@ -262,10 +265,10 @@ func (b *backedOpens) truncate(r *request, n *node) {
 		n.mu.Unlock()
 		return
 	}
-	file.Lower(n.size)
+	truncated := file.Truncate(n.size)
 	n.mu.Unlock()
 	select {
-	case <-file.Truncate():
+	case <-truncated:
 	case <-r.Context().Done():
 	}
 }

@@ -250,3 +250,17 @@ func TestAQuotaLeavesAPrefixOfTheUnsavedWrites(t *testing.T) {
 	saved := int(a.stat("show/draft").Size) / (256 << 10)
 	a.wantContent("show/draft", "abc"+strings.Repeat("x", min(saved, 3)*256<<10))
 }
+
+func TestAMappingFromBeforeAnUnsavedWriteShowsIt(t *testing.T) {
+	needBacking(t)
+	_, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	file, text := b.startFrame("frame", os.O_WRONLY), "ab"
+	view := b.mapShared("frame")
+	for _, piece := range []string{"c", randomText(1, 2*pageBytes)} {
+		release := b.holdSaves()
+		add(t, file, piece)
+		time.AfterFunc(100*time.Millisecond, release)
+		text += piece
+		must(t, errors.Join(checkView(view, text), file.Sync(), checkView(view, text)))
+	}
+}

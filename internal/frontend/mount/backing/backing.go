@@ -54,8 +54,8 @@ type Conn struct {
 	*fusedev.Conn
 	opts    Options
 	openers *openers
-	// trimming is held by the one look-up that Trim or Truncate may have under way, so that opens always find a free opener.
-	trimming sync.Mutex
+	// cutting is held by the one look-up that Trim or Truncate may have under way, so that opens always find a free opener.
+	cutting sync.Mutex
 
 	mu    sync.RWMutex
 	files map[fusedev.NodeID]*File
@@ -90,7 +90,7 @@ func Resume(from fusedev.Succession, opts Options) (*Conn, error) {
 		return nil, err
 	}
 	for record, saved := range fileRecords.All(opts.Ledger) {
-		c.files[saved.Node] = &File{conn: c, record: record, fileRecord: saved}
+		c.files[saved.Node] = newFile(c, record, saved)
 	}
 	return c, nil
 }
@@ -141,6 +141,7 @@ func (h handler) Handle(r *fusedev.Request) {
 		// The name gets no timeout, so each look-up sets the size, and the kernel drops the inode once it is unused.
 		out := fuse.EntryOut{NodeId: node, Attr: h.attrOf(fusedev.NodeID(node))}
 		out.SetAttrTimeout(forever)
+		AtStep(Answering)
 		r.Reply(fusedev.Bytes(&out))
 	case fusedev.Getattr:
 		out := fuse.AttrOut{Attr: h.attrOf(r.Node())}
@@ -182,6 +183,7 @@ func (h handler) read(r *fusedev.Request) {
 		r.Fail(unix.EIO) // before any lock is taken, since a raise waits for that page
 		return
 	}
+	AtStep(Reading)
 	if f := h.find(r.Node()); f != nil {
 		if in.Offset <= lastSmallPage && lastSmallPage < end {
 			if !f.lastSmall.enterFill() { // the file has not reached that page yet
@@ -190,7 +192,12 @@ func (h handler) read(r *fusedev.Request) {
 			}
 			defer f.lastSmall.leaveFill()
 		}
-		f.noteRead(end)
+		last := (end - 1) &^ (pageSize - 1)
+		if !f.enterFill(last) {
+			r.Fail(unix.EIO)
+			return
+		}
+		defer f.leaveFill(last)
 	}
 	h.opts.Mapper.Fill(r)
 }

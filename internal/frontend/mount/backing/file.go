@@ -17,12 +17,6 @@ import (
 // RuleReach is what lets a mapping reach the bytes by which its file has grown.
 var RuleReach = rule.Declare("a backing file is never smaller than its file")
 
-// RuleTrim is what ends MAP_POPULATE and mlock of a mapping that passes the end of its file.
-var RuleTrim = rule.Declare("a fault past the end lowers the size of a backing file")
-
-// RuleTruncate is what takes a changed page away from a private mapping when its file is cut short.
-var RuleTruncate = rule.Declare("a mount's own truncation lowers the size of the backing file")
-
 var (
 	pageSize = uint64(os.Getpagesize())
 	// lastPage is the offset of a page that no file reaches, and unbounded is a size that ends with it.
@@ -55,6 +49,13 @@ type File struct {
 	fileRecord
 	tightened bool // the kernel has yet to hear of a lower Bound
 	loose     bool // the kernel's size has been seen to be above Bound, as it is after the keeper's Raise
+	cut       cut
+}
+
+func newFile(c *Conn, record *ledger.Record[fileRecord], saved fileRecord) *File {
+	f := &File{conn: c, record: record, fileRecord: saved}
+	f.cut.to, f.cut.changed.L = unbounded, &f.mu
+	return f
 }
 
 // File returns the backing file of an inode.
@@ -63,7 +64,7 @@ func (c *Conn) File(node fusedev.NodeID) *File {
 	defer c.mu.Unlock()
 	if c.files[node] == nil {
 		saved := fileRecord{Node: node, Bound: unbounded}
-		c.files[node] = &File{conn: c, record: fileRecords.Add(c.opts.Ledger, saved), fileRecord: saved}
+		c.files[node] = newFile(c, fileRecords.Add(c.opts.Ledger, saved), saved)
 	}
 	return c.files[node]
 }
@@ -169,71 +170,14 @@ func boundOf(size uint64) uint64 {
 	return bound
 }
 
-// Trim lowers the bound to a size after a fault past the end, and tells the kernel in the background. MAP_POPULATE and mlock
-// repeat a refused fill until the page lies past the kernel's size (__mm_populate in mm/gup.c), so a Trim that is skipped or
-// voided is followed by another. It does not block, and does nothing to a nil File. The caller must call Reach for each larger size.
-func (f *File) Trim(size uint64) {
-	if f == nil || !RuleTrim.Kept() || !f.conn.trimming.TryLock() {
-		return
-	}
-	f.Lower(size)
-	node := f.state().Node
-	go func() { // the kernel waits for the file's locked pages, so this holds no lock that an open or a fill needs
-		defer f.conn.trimming.Unlock()
-		f.conn.report("lower the size of", node, f.conn.lookUp(node))
-	}()
-}
-
-// Lower lowers the bound to a size, without telling the kernel. The caller must call Reach for each larger size.
-func (f *File) Lower(size uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.Bound = min(f.Bound, boundOf(size))
-	f.save()
-}
-
-// Truncate gives the kernel the bound in the background, and then closes the channel. Only a lower size makes the kernel
-// discard the pages that private mappings have changed (truncate_pagecache in mm/truncate.c).
-func (f *File) Truncate() <-chan struct{} {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		f.conn.trimming.Lock()
-		defer f.conn.trimming.Unlock()
-		if RuleTruncate.Kept() {
-			f.conn.report("truncate", f.state().Node, f.lookUpUntil(func(size uint64) bool { return size <= f.state().Bound }))
-		}
-	}()
-	return done
-}
-
-// lookUpUntil repeats a look-up until the kernel's size will do, since a raise or a drop of pages voids the reply.
-func (f *File) lookUpUntil(willDo func(size uint64) bool) error {
-	for {
-		var stat unix.Statx_t
-		err := f.conn.openers.with(nameOf(f.state().Node), unix.O_PATH, func(fd int) error {
-			return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
-		})
-		if err != nil || willDo(stat.Size) {
-			return err
-		}
-	}
-}
-
-func (f *File) noteRead(end uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.loose = f.loose || end > f.Bound
-}
-
-// Reach returns once mappings can reach a size. It does not block, and does nothing to a nil File.
+// Reach returns once mappings can reach a size. It waits for nothing that needs the Mapper, and does nothing to a nil File.
 func (f *File) Reach(size uint64) {
 	if f == nil || !RuleReach.Kept() {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if size <= f.Bound {
+	if f.endCutBelow(size); size <= f.Bound {
 		return
 	}
 	bound := unbounded
@@ -257,9 +201,14 @@ func (f *File) raise(size uint64) {
 // are on their way. It is right at any time, and any process with the hidden connection's device may call it. Only for
 // SmallSize can it wait for a fill.
 func Raise(hidden *fusedev.Conn, node fusedev.NodeID, size uint64) error {
+	// A raise does nothing to a size that is still large, so no reply may lower that afterwards.
+	if err := hidden.DropAttr(node); err != nil {
+		return err
+	}
 	if err := hidden.RaiseSize(node, size); err != nil {
 		return err
 	}
+	AtStep(Raised)
 	last := (size - 1) &^ (pageSize - 1)
 	return hidden.DropPages(node, last, last+pageSize) // the empty one that the raise has left
 }

@@ -85,19 +85,39 @@ func keepOnly(kept []int) error {
 	return nil
 }
 
-// with opens a backing file, and calls use on the thread that has the descriptor.
-func (o *openers) with(name string, flags int, use func(fd int) error) error {
-	done := make(chan error, 1)
+// do runs a call on one of the threads.
+func (o *openers) do(call func()) {
+	done := make(chan struct{})
 	o.calls <- func() {
-		fd, err := unix.Openat(o.root, name, flags|unix.O_CLOEXEC, 0)
-		if err != nil {
-			done <- fmt.Errorf("open a backing file: %w", err)
-			return
-		}
-		defer unix.Close(fd)
-		done <- use(fd)
+		defer close(done)
+		call()
 	}
-	return <-done
+	<-done
+}
+
+// with opens a backing file, and calls use on the thread that has the descriptor.
+func (o *openers) with(name string, flags int, use func(fd int) error) (err error) {
+	o.do(func() { err = o.open(name, flags, use) })
+	return err
+}
+
+// open is with for a caller that is on one of the threads.
+func (o *openers) open(name string, flags int, use func(fd int) error) error {
+	fd, err := unix.Openat(o.root, name, flags|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open a backing file: %w", err)
+	}
+	defer unix.Close(fd)
+	return use(fd)
+}
+
+// sizeOf looks a backing file up, and returns the size that the kernel then has. Its caller is on one of the threads.
+func (o *openers) sizeOf(name string) (uint64, error) {
+	var stat unix.Statx_t
+	err := o.open(name, unix.O_PATH, func(fd int) error {
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	})
+	return stat.Size, err
 }
 
 // stop ends the threads, and closes the root.

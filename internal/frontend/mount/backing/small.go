@@ -62,7 +62,7 @@ func (g *pageGate) whileUnfilled(raise func()) bool {
 func (f *File) Narrow() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.Bound < SmallSize { // the keeper may have raised the size, and lowering it to such a bound would wait for fills
+	if f.endCutBelow(SmallSize); f.Bound < SmallSize { // the keeper may have raised the size, and lowering it to such a bound would wait for fills
 		f.raise(SmallSize)
 	}
 	f.Bound = SmallSize
@@ -73,5 +73,12 @@ func (f *File) Narrow() {
 func (f *File) Shrink() error {
 	f.preparing.Lock()
 	defer f.preparing.Unlock()
-	return f.lookUpUntil(func(size uint64) bool { return size <= SmallSize || f.state().Bound > SmallSize })
+	for { // A raise or a drop of pages voids the reply.
+		var size uint64
+		var err error
+		f.conn.openers.do(func() { size, err = f.conn.openers.sizeOf(nameOf(f.Node)) })
+		if err != nil || size <= SmallSize || f.state().Bound > SmallSize {
+			return err
+		}
+	}
 }
