@@ -32,7 +32,7 @@ func (f *FS) ReadDir(name string) ([]fs.DirEntry, error) {
 // exactly once, whatever else changes meanwhile.
 func (f *File) ReadDir(n int) ([]fs.DirEntry, error) {
 	entries, err := f.readDir(n)
-	if errors.Is(err, syscall.ESTALE) {
+	if errors.Is(err, syscall.ESTALE) && f.fsys.snapshot == 0 {
 		err = f.fail("readdir", syscall.ENOENT)
 	}
 	return entries, err
@@ -107,7 +107,7 @@ func (e *dirEntry) Info() (fs.FileInfo, error) {
 	f := e.dir.fsys
 	inode, err := afresh(func() (fsop.Inode, error) {
 		t, err := f.lookup(place{dir: e.dir.inner.Ino(), name: e.name})
-		if unlessGone(err) == nil && t.Ino == 0 {
+		if t.Ino == 0 && (err == nil || unlessGone(err) == nil && f.snapshot == 0) {
 			err = syscall.ENOENT
 		}
 		if err != nil {

@@ -23,7 +23,6 @@ type File struct {
 	name       string
 	flag       int
 	isDir      bool
-	unclosed   bool // it is open for writing, and may become immutable once it is closed
 	sizeAtOpen uint64
 	closed     atomic.Bool
 
@@ -38,8 +37,7 @@ func (f *FS) newFile(name string, flag int, attr *fsop.Attr) *File {
 	inner.OpenedAt(attr.Version)
 	return &File{
 		fsys: f, inner: inner, name: name, flag: flag, isDir: attr.IsDir(), sizeAtOpen: attr.Size,
-		unclosed: attr.Fixed&fsop.Unclosed != 0 && flag&(os.O_WRONLY|os.O_RDWR) != 0,
-		turn:     make(chan struct{}, 1), cursor: cursor{dir: attr.Ino},
+		turn: make(chan struct{}, 1), cursor: cursor{dir: attr.Ino},
 	}
 }
 
@@ -241,7 +239,7 @@ func (f *File) Close() error {
 }
 
 func (f *File) noteClosed(ctx context.Context) error {
-	if !f.unclosed {
+	if !f.inner.IsMaker() {
 		return nil
 	}
 	return f.inner.NoteClosed(ctx)

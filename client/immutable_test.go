@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,4 +81,54 @@ func TestAReadOnlyFileIsImmutableOnceItIsClosed(t *testing.T) {
 			expect(t, b.Remove(name), nil)
 		}
 	})
+}
+
+func startTexture(t *testing.T, tree *client.FS, mode fs.FileMode) *client.File {
+	expect(t, errors.Join(tree.Mkdir("published", 0o755), tree.MakeImmutableWhenReadOnly("published")), nil)
+	file := must(tree.OpenFile("published/wood", os.O_WRONLY|os.O_CREATE, mode))
+	must(file.Write([]byte("half")))
+	return file
+}
+
+func TestOnlyItsMakersCloseMakesAFileImmutable(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		made := startTexture(t, a, 0o444)
+		for _, meanwhile := range []func(){
+			func() {},
+			func() { time.Sleep(time.Minute) },
+			func() { cluster.Kill(simcluster.AllNodes); cluster.Start(simcluster.AllNodes) },
+		} {
+			meanwhile()
+			for _, other := range []*client.FS{b, a} {
+				expect(t, must(other.OpenFile("published/wood", os.O_RDWR, 0)).Close(), nil)
+				expect(t, errors.Join(other.Chmod("published/wood", 0o444), other.MakeImmutableWhenReadOnly("published")), nil)
+				expect(t, errOf(made.Write([]byte("more"))), nil)
+			}
+		}
+		if expect(t, made.Close(), nil); !isImmutable(b, "published/wood") {
+			t.Error("the closed file is mutable")
+		}
+	})
+}
+
+func TestTheFileOfASilentMakerIsPublishedOnlyOnRequest(t *testing.T) {
+	for how, publish := range map[string]func(*client.FS) error{
+		"chmod":       func(tree *client.FS) error { time.Sleep(15 * time.Second); return tree.Chmod("published/wood", 0o444) },
+		"the command": func(tree *client.FS) error { return tree.MakeImmutableWhenReadOnly("published") },
+		"touch": func(tree *client.FS) error {
+			time.Sleep(time.Minute)
+			return tree.Chtimes("published/wood", time.Now(), time.Now())
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+				startTexture(t, a, 0o444)
+				time.Sleep(5 * time.Second)
+				cluster.Cut("a")
+				if expect(t, publish(b), nil); isImmutable(b, "published/wood") == (how == "touch") {
+					t.Errorf("the file is immutable: %v", how == "touch")
+				}
+			})
+		})
+	}
 }

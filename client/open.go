@@ -41,7 +41,11 @@ func (f *FS) open(name string, flag int, mode uint32) (*File, error) {
 		if err != nil {
 			return nil, err
 		}
-		return f.newFile(name, flag, &attr), nil
+		file := f.newFile(name, flag, &attr)
+		if attr.Fixed&fsop.Unclosed != 0 {
+			file.inner.BeMaker()
+		}
+		return file, nil
 	}
 	// Such a file is probably new. A look-up first would cost a message, and a lease that the create then revokes.
 	if creating && (exclusive || flag&os.O_TRUNC != 0) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -77,6 +78,30 @@ func TestCloseInAHealthyClusterSucceeds(t *testing.T) {
 		began := time.Now()
 		if expect(t, frame.Close(), nil); time.Since(began) > 0 {
 			t.Errorf("the close took %v", time.Since(began))
+		}
+	})
+}
+
+func TestACloseThatWaitsForASalvagePublishesNothing(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
+		short := startTexture(t, a, 0o444)
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		unborn := must(a.Create("published/unborn"))
+		must(short.Write([]byte("lost")))
+		must(unborn.Write([]byte("lost")))
+		cluster.Cut("a")
+		var closes sync.WaitGroup
+		var shortErr, unbornErr error
+		closes.Go(func() { shortErr = short.Close() })
+		closes.Go(func() { unbornErr = unborn.Close() })
+		cluster.Wipe(simcluster.AllNodes)
+		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
+		cluster.Start(simcluster.AllNodes)
+		cluster.Heal("a")
+		closes.Wait()
+		expect(t, shortErr, syscall.EIO)
+		if expect(t, unbornErr, syscall.EIO); isImmutable(a, "published/wood") {
+			t.Error("the short file is immutable")
 		}
 	})
 }

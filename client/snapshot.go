@@ -1,7 +1,9 @@
 package client
 
 import (
+	"errors"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -27,6 +29,12 @@ func (f *FS) Snapshots() ([]SnapshotInfo, error) {
 // outside the snapshot. Once it has been deleted, whatever is not cached gives ESTALE.
 func (f *FS) Snapshot(name string) (fs.FS, error) {
 	number, err := f.client.FindSnapshot(f.ctx, name)
+	if err == nil {
+		_, _, err = f.client.Snapshot(number).Stat(f.ctx, f.client.Facts().Root)
+	}
+	if errors.Is(err, syscall.ESTALE) { // It has just been deleted, or is older than the credential's project.
+		err = syscall.ENOENT
+	}
 	if err != nil {
 		return nil, f.pathError("snapshot", name, err)
 	}

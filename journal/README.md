@@ -122,6 +122,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [A mount that outlives its process](keeper.md). How do open files survive a crash or an upgrade of the mount?
 - [systemd as the last holder of a mount](systemd-store.md). What if both of a mount's processes are killed?
 - [Keeping jobs off the bare folder](bare-folder.md). What stops frames from reaching the worker's own disk?
+- [Knowing when a maker has finished](unclosed-files.md). When may a published file become immutable?
 - [Settings for Samba and Ganesha](gateways.md). How do SMB and NFS servers on a mount avoid serving stale files?
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md). How are modes narrowed so that nobody gains a right?
 - [Importing and exporting a tree](import.md). How can 2 billion entries move in, when `rsync` would take 290 days?

@@ -128,6 +128,7 @@ type Client struct {
 	slowings  slowings
 	finality  finality
 	refunds   refunds
+	making    making
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
@@ -235,6 +236,11 @@ func (c *Client) awaitTable(ctx context.Context, limit time.Duration) error {
 // File locks and write leases that are still held stay, for a successor, until a rival breaks them.
 // It returns once every change that was under way is over.
 func (c *Client) Close() {
+	if c.trace == nil { // No successor takes the open files over.
+		for _, ino := range c.opened.takeCharged() {
+			c.refund(ino)
+		}
+	}
 	c.refunds.finish(c.life)
 	c.spawnMu.Lock()
 	first := c.life.Err() == nil

@@ -12,12 +12,11 @@ var RuleTwoReports = rule.Declare("a change is answered early only once two volu
 
 // earlyAnswers collects the replicas' reports for the tries in flight.
 type earlyAnswers struct {
-	mu     sync.Mutex
-	bySlot map[uint16]*earlyAnswer
+	mu    sync.Mutex
+	bySeq map[uint64]*earlyAnswer
 }
 
 type earlyAnswer struct {
-	seq   uint64
 	first *fsop.SyncReport
 	// reply is set before committed is closed.
 	reply     fsop.Reply
@@ -26,28 +25,28 @@ type earlyAnswer struct {
 
 // expect is called before a change's first try is sent. forget must follow.
 func (e *earlyAnswers) expect(ticket fsop.Ticket) *earlyAnswer {
-	a := &earlyAnswer{seq: ticket.Seq, committed: make(chan struct{})}
+	a := &earlyAnswer{committed: make(chan struct{})}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.bySlot == nil {
-		e.bySlot = map[uint16]*earlyAnswer{}
+	if e.bySeq == nil {
+		e.bySeq = map[uint64]*earlyAnswer{}
 	}
-	e.bySlot[ticket.Slot] = a
+	e.bySeq[ticket.Seq] = a
 	return a
 }
 
 func (e *earlyAnswers) forget(ticket fsop.Ticket) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	delete(e.bySlot, ticket.Slot)
+	delete(e.bySeq, ticket.Seq)
 }
 
 // take is given each notice. One that is of no use is dropped, since the owner answers too.
 func (e *earlyAnswers) take(report *fsop.SyncReport) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	a := e.bySlot[report.Slot]
-	if a == nil || a.seq != report.Seq {
+	a := e.bySeq[report.Seq]
+	if a == nil {
 		return
 	}
 	first := a.first
@@ -57,7 +56,7 @@ func (e *earlyAnswers) take(report *fsop.SyncReport) {
 		return
 	}
 	if _, err := a.reply.UnmarshalMsg(report.Reply); err == nil {
-		delete(e.bySlot, report.Slot)
+		delete(e.bySeq, report.Seq)
 		close(a.committed)
 	}
 }

@@ -85,7 +85,9 @@ func (f *File) change(ctx context.Context, change *fsop.Change, payload []byte) 
 	if held != nil {
 		f.under.Store(held)
 	}
-	change.Began = f.ReliesOn()
+	if change.Began = f.ReliesOn(); change.Write != nil {
+		change.Write.ByMaker = f.IsMaker()
+	}
 	sent := f.client.clock.Now()
 	result, err := f.client.changeUnder(ctx, held, *change, payload)
 	if err == nil {

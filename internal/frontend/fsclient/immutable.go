@@ -2,10 +2,8 @@ package fsclient
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -105,15 +103,6 @@ func (c *Client) store(ctx context.Context, immutable ident.Ino) error {
 func (c *Client) Fix(ctx context.Context, user fsop.User, op fsop.Fix) (fsop.Attr, error) {
 	result, err := c.change(ctx, &fsop.Change{User: user, Fix: &op}, nil)
 	return result.Attr, err
-}
-
-// NoteClosed must come before the close of a file by its maker, if that is fsop.Unclosed.
-func (f *File) NoteClosed(ctx context.Context) error {
-	_, err := f.client.Fix(ctx, fsop.User{}, fsop.Fix{Ino: f.ino, Closed: true})
-	if errors.Is(err, syscall.ESTALE) {
-		return nil
-	}
-	return err
 }
 
 // Dismantle is Remove that also works in an immutable directory. Kernels go on showing the name, so the tree must first have

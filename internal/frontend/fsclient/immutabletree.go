@@ -8,9 +8,11 @@ import (
 	"path"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -61,15 +63,30 @@ func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fix
 	}
 	var mu sync.Mutex
 	newest := map[ident.Shard]fsop.Attr{}
-	err := c.walk(ctx, top, false, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+	var unclosed []ident.Ino
+	fix := func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
 		attr, err := c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fixityOf(ino)})
 		mu.Lock()
 		defer mu.Unlock()
 		if attr.ImmutableAt > newest[ino.Shard()].ImmutableAt {
 			newest[ino.Shard()] = attr
 		}
+		if attr.Fixed == fsop.WhenReadOnly|fsop.Unclosed && attr.Mode&0o222 == 0 {
+			unclosed = append(unclosed, ino)
+		}
 		return attr, err
-	})
+	}
+	err := c.walk(ctx, top, false, fix)
+	// Only time tells whether the maker of a read-only file is at work or has gone.
+	for waited := time.Duration(0); err == nil && len(unclosed) > 0 && waited < fsop.KeepMakingFor+clock.LeaseTerm; waited += time.Second {
+		again := unclosed
+		unclosed, err = nil, c.errno(ctx, clock.Sleep(ctx, time.Second))
+		for _, ino := range again {
+			if _, failure := fix(ctx, ino); !errors.Is(failure, syscall.ESTALE) {
+				err = cmp.Or(err, failure)
+			}
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,21 @@
 package fsclient_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // writeOutOfTurn sends a second write too early, and a first one again too late. It returns what the file held after each.
@@ -92,6 +98,69 @@ func TestWithoutARecallALookMissesUnsavedWrites(t *testing.T) {
 	inPair(t, func(ctx context.Context, p pair) {
 		if old := countOldSizes(ctx, p); old != 4 {
 			p.Errorf("%d ways gave the old size", old)
+		}
+	})
+}
+
+// onTwoNodes returns two files with different owners.
+func (p pair) onTwoNodes(ctx context.Context) (first, second *fsclient.File) {
+	first = p.create(ctx, "frame", nil)
+	for i := 0; second == nil || p.a.OwnerOf(second.Ino()) == p.a.OwnerOf(first.Ino()); i++ {
+		dir := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFDIR | 0o755}))
+		second = p.a.Open(must(p.a.Create(ctx, root, fsop.Create{Dir: dir.Ino, Name: "frame", Mode: syscall.S_IFREG | 0o644})).Ino)
+	}
+	return first, second
+}
+
+func (p pair) nodeOf(f *fsclient.File) string {
+	name, _, _ := strings.Cut(p.a.OwnerOf(f.Ino()), ":")
+	return name
+}
+
+// The owner of one file hangs, and cannot be replaced for the first seconds.
+func TestChangesThatWaitForOneShardHoldUpNoOther(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		stalled, sound := p.onTwoNodes(ctx)
+		stalledLease, soundLease := must(stalled.LeaseUnsaved(ctx, root)), must(sound.LeaseUnsaved(ctx, root))
+		owner := simcluster.Target(p.nodeOf(stalled))
+		p.cluster.Pause(owner)
+		var waiting sync.WaitGroup
+		for number := range uint64(fsop.MaxSlots) {
+			waiting.Go(func() { must(stalledLease.WriteNumbered(ctx, fsclient.Numbered{Number: 1 + number}, []byte("x"))) })
+			waiting.Go(func() { must(p.a.SetAttr(ctx, root, fsop.SetAttr{Ino: stalled.Ino(), AtimeNow: true})) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		must(soundLease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("x")))
+		if took := time.Since(began); took > time.Second/2 {
+			p.Errorf("a write to a sound shard took %v", took)
+		}
+		p.cluster.Resume(owner)
+		waiting.Wait()
+	})
+}
+
+// saveAtRecall stands for a mount with one unsaved write.
+type saveAtRecall chan error
+
+func (saveAtRecall) Renewed(*fsclient.WriteLease) {}
+
+func (saved saveAtRecall) Recall(lease *fsclient.WriteLease) {
+	_, err := lease.WriteNumbered(context.Background(), fsclient.Numbered{Number: 1}, []byte("x"))
+	saved <- err
+}
+
+func TestAnUnsavedWriteOutlastsTheSearchForADetour(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f, saved := p.create(ctx, "frame", nil), make(saveAtRecall, 1)
+		writer := must(p.cluster.ClientWith(ctx, "c", fsclient.Options{Zone: "a", WriteObserver: saved}))
+		must(writer.Open(f.Ino()).LeaseUnsaved(ctx, root))
+		time.Sleep(2 * time.Second)
+		p.cluster.Net.Cut("c", p.nodeOf(f))
+		p.cluster.Net.Cut(p.nodeOf(f), "c")
+		inode, _, err := p.b.Stat(ctx, f.Ino())
+		if p.want(cmp.Or(err, <-saved), nil); inode.Size != 1 {
+			p.Errorf("the file has %d bytes", inode.Size)
 		}
 	})
 }

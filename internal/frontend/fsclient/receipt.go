@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -25,9 +26,10 @@ type Receipt struct {
 	subject ident.Ino
 	sent    clock.Instant
 	// The ticket and the result are encoded, so that a later version can read them.
-	ticket [92]byte
-	length uint32 // of a write's bytes; release 0.3.0 leaves it zero
-	result [384]byte
+	ticket    [91]byte
+	lacksACLs bool   // The inode has some, for which the result has no room.
+	length    uint32 // of a write's bytes; release 0.3.0 leaves it zero
+	result    [384]byte
 	// since is a later Since than the ticket's, or zero.
 	since atomic.Uint64
 }
@@ -92,10 +94,8 @@ func (c *Client) resumeFromPredecessor(p *Predecessor) {
 	t := &c.tickets
 	t.inherited, c.inDoubtUntil = map[*Receipt]bool{}, map[ident.Shard]clock.Instant{}
 	t.inheritWitnessed(p.Witnessed, c.clock.Now())
-	var taken [fsop.MaxSlots]bool
 	take := func(shard ident.Shard, slot uint16) {
-		taken[slot], t.slots = true, max(t.slots, slot+1)
-		t.changes <- struct{}{}
+		t.slots.inherit(shard, slot)
 		c.inDoubtUntil[shard] = c.clock.Now().Add(fsop.OverAfter)
 	}
 	for trace := range p.Traces {
@@ -109,11 +109,6 @@ func (c *Client) resumeFromPredecessor(p *Predecessor) {
 			var ticket fsop.Ticket
 			decodeFrom(r.ticket[:], &ticket)
 			take(r.subject.Shard(), ticket.Slot)
-		}
-	}
-	for slot := t.slots; slot > 0; slot-- {
-		if !taken[slot-1] {
-			t.free = append(t.free, slot-1)
 		}
 	}
 	c.withdrawTraces(p.Traces)
@@ -179,7 +174,11 @@ func (r *Receipt) settle(result *fsop.Result, err error) {
 	case err != nil:
 		r.state.Store(blank)
 	default:
-		encodeInto(r.result[:], result)
+		kept := *result
+		if r.lacksACLs = kept.Attr.ACL != "" || kept.Attr.DefaultACL != ""; r.lacksACLs {
+			kept.Attr.ACL, kept.Attr.DefaultACL = "", ""
+		}
+		encodeInto(r.result[:], &kept)
 		r.state.Store(made)
 	}
 }
@@ -187,15 +186,28 @@ func (r *Receipt) settle(result *fsop.Result, err error) {
 // repeat returns the outcome of a change that a predecessor has recorded.
 func (c *Client) repeat(ctx context.Context, r *Receipt, change *fsop.Change, payload []byte) (result fsop.Result, err error) {
 	if r.state.Load() == made {
-		decodeFrom(r.result[:], &result)
-		return result, nil
+		return c.recordedResult(ctx, r)
 	}
 	decodeFrom(r.ticket[:], &change.Ticket)
 	change.Ticket.Retry, change.Ticket.Since = true, max(change.Ticket.Since, ident.Pos(r.since.Load()))
 	result, err = c.deliver(ctx, change, payload, r.sent, r)
 	r.settle(&result, err)
-	c.tickets.release(change.Ticket)
+	c.tickets.slots.release(change.Subject().Shard(), change.Ticket.Slot)
 	return result, err
+}
+
+// recordedResult returns that of a change which was made. If the inode has ACLs, its attributes are asked for, and may be newer.
+func (c *Client) recordedResult(ctx context.Context, r *Receipt) (result fsop.Result, _ error) {
+	if decodeFrom(r.result[:], &result); !r.lacksACLs {
+		return result, nil
+	}
+	switch inode, _, err := c.Stat(ctx, result.Attr.Ino); {
+	case err == nil:
+		result.Attr = inode.Attr
+	case !errors.Is(err, syscall.ESTALE):
+		return fsop.Result{}, err
+	}
+	return result, nil
 }
 
 // Discard follows a repeated call, and comes before its caller is told of a failure. If the call did not come to the
@@ -221,5 +233,5 @@ func (c *Client) withdrawInherited(shard ident.Shard, ticket fsop.Ticket, erase 
 		d.withdraw()
 	}
 	erase()
-	c.tickets.release(ticket)
+	c.tickets.slots.release(shard, ticket.Slot)
 }

@@ -2,6 +2,8 @@ package fsclient_test
 
 import (
 	"context"
+	"math"
+	"reflect"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +14,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -101,5 +105,68 @@ func TestARemovedFileOutlastsShortLivedSuccessors(t *testing.T) {
 		}
 		_, err := held.Read(ctx, make([]byte, 4), 0)
 		p.want(err, nil)
+	})
+}
+
+// fillWithLargest gives each field the value that takes most room.
+func fillWithLargest(t *testing.T, v reflect.Value) {
+	switch {
+	case v.Kind() == reflect.Struct:
+		for _, field := range v.Fields() {
+			fillWithLargest(t, field)
+		}
+	case v.CanUint():
+		v.SetUint(math.MaxUint64)
+	case v.CanInt():
+		v.SetInt(math.MinInt64)
+	case v.Type() == reflect.TypeFor[fsop.ACL]():
+		v.SetString(strings.Repeat("x", 8*fsop.MaxACLEntries))
+	case v.Kind() != reflect.Bool:
+		t.Fatalf("a %v has no known bound", v.Type())
+	}
+}
+
+func TestTheLargestResultFitsAReceipt(t *testing.T) {
+	change, result := fsop.Change{Write: &fsop.Write{}}, fsop.Result{}
+	fillWithLargest(t, reflect.ValueOf(&change.Ticket).Elem())
+	fillWithLargest(t, reflect.ValueOf(&result).Elem())
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Fatal(failure)
+		}
+	}()
+	new(fsclient.Receipt).Settle(&change, &result)
+}
+
+func TestARepeatedCreateReturnsTheLongestACLs(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		p.want(p.cluster.Admin().ChangePolicy(ctx, config.PolicyChange{AllowACLs: true}), nil)
+		time.Sleep(time.Second)
+		acl := []byte{2, 0, 0, 0, 1, 0, 7, 0, 255, 255, 255, 255, 4, 0, 7, 0, 255, 255, 255, 255}
+		for group := range byte(fsop.MaxACLEntries - 4) {
+			acl = append(acl, 8, 0, 7, 0, group, 0, 0, 0)
+		}
+		acl = append(acl, 16, 0, 7, 0, 255, 255, 255, 255, 32, 0, 0, 0, 255, 255, 255, 255)
+		p.want(p.a.SetXattr(ctx, root, fsop.SetXattr{Ino: ident.Root, Xattr: fsop.Xattr{Name: fsop.DefaultACLName, Value: acl}}), nil)
+		receipt := new(fsclient.Receipt)
+		mkdir := func(left *fsclient.Predecessor) fsop.Attr {
+			client := must(p.cluster.ClientWith(ctx, "c", fsclient.Options{Zone: "a", Secret: wire.Secret{1}, Predecessor: left}))
+			return must(client.Create(fsclient.WithReceipt(ctx, receipt), root, fsop.Create{Dir: ident.Root, Name: "shot", Mode: syscall.S_IFDIR | 0o777}))
+		}
+		first := mkdir(nil)
+		again := mkdir(&fsclient.Predecessor{Receipts: []*fsclient.Receipt{receipt}})
+		if again.Ino != first.Ino || again.ACL != first.ACL || again.DefaultACL != first.DefaultACL || first.ACL == "" {
+			p.Errorf("the folder was %+v, and in the repeated call %+v", first, again)
+		}
+	})
+}
+
+func TestASuccessorKnowsOfSnapshotsFromItsStart(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		p.want(p.cluster.Admin().CreateSnapshot(ctx, "night", func(admin.Progress) {}), nil)
+		client := must(p.cluster.ClientWith(ctx, "c", fsclient.Options{Zone: "a", Secret: wire.Secret{1}, Predecessor: new(fsclient.Predecessor)}))
+		if all := must(client.Snapshots(ctx, "")); len(all) != 1 {
+			p.Errorf("the snapshots are %v", all)
+		}
 	})
 }

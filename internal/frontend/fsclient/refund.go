@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -20,15 +21,37 @@ type refunds struct {
 
 // noteGrowth remembers that the last close of an inode is worth a refund, if a change has left it so.
 func (o *openFiles) noteGrowth(change *fsop.Change, after *fsop.Attr) {
-	if change.Write == nil || after.Nlink > 0 || after.Project == 0 {
-		return
+	if change.Write != nil && after.Nlink == 0 && after.Project != 0 {
+		o.charge(after.Ino)
 	}
-	stripe := bucketOf(o[:], uint64(after.Ino))
+}
+
+// MayBeCharged is for a file that a predecessor had open for writing, and so may have made grow without a name.
+func (f *File) MayBeCharged() { f.client.opened.charge(f.ino) }
+
+// takeCharged returns the open inodes that are charged, once.
+func (o *openFiles) takeCharged() (inodes []ident.Ino) {
+	for i := range o {
+		stripe := &o[i]
+		stripe.mu.Lock()
+		for ino, open := range stripe.inodes {
+			if open.charged {
+				inodes, open.charged = append(inodes, ino), false
+				stripe.inodes[ino] = open
+			}
+		}
+		stripe.mu.Unlock()
+	}
+	return inodes
+}
+
+func (o *openFiles) charge(ino ident.Ino) {
+	stripe := bucketOf(o[:], uint64(ino))
 	stripe.mu.Lock()
 	defer stripe.mu.Unlock()
-	if open, is := stripe.inodes[after.Ino]; is {
+	if open, is := stripe.inodes[ino]; is {
 		open.charged = true
-		stripe.inodes[after.Ino] = open
+		stripe.inodes[ino] = open
 	}
 }
 
@@ -37,7 +60,9 @@ func (c *Client) refund(ino ident.Ino) {
 	answered := make(chan struct{})
 	c.refunds.underWay.Store(answered, nil)
 	c.spawn(func() {
-		_, _ = c.Fix(c.life, fsop.User{}, fsop.Fix{Ino: ino, Released: true})
+		if offered, _ := c.Offers(c.life, level.Projects); offered {
+			_, _ = c.Fix(c.life, fsop.User{}, fsop.Fix{Ino: ino, Released: true})
+		}
 		c.refunds.made.Add(1)
 		c.refunds.underWay.Delete(answered)
 		close(answered)

@@ -53,8 +53,8 @@ type pastAnswer struct {
 
 // Snapshots returns the snapshot with a name, if there is one. Without a name it returns all, oldest first.
 func (c *Client) Snapshots(ctx context.Context, name string) ([]fsop.Snapshot, error) {
-	if !level.Snapshots.Open(c.Level()) {
-		return nil, nil
+	if offered, err := c.Offers(ctx, level.Snapshots); !offered {
+		return nil, err
 	}
 	reply, err := call(ctx, c, fsop.Snapshots, ident.Root.Shard(), &fsop.SnapshotsRequest{Name: name})
 	if err != nil {

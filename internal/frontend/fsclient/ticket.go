@@ -10,21 +10,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-const (
-	// maxWrites leaves slots for other changes while writes wait for a full journal, or for a write lease to close.
-	maxWrites = fsop.MaxSlots * 3 / 4
-	// maxWriteBacks are apart from those, since another client's write-backs may in turn be waiting for them.
-	maxWriteBacks = fsop.MaxSlots / 8
-)
-
 // tickets hands out the slots that make each change take effect once.
 type tickets struct {
-	changes, writes, writeBacks chan struct{} // hold a token for each one in flight
+	slots slots
 
-	mu sync.Mutex
-	// free is a stack. A shard stores a reply for each slot that it has seen, so the fewer the better.
-	free  []uint16
-	slots uint16 // ever used
+	mu    sync.Mutex
 	seq   uint64
 	since map[ident.Shard]heardPos
 	// inherited has a predecessor's receipts, until their calls have been repeated.
@@ -77,70 +67,21 @@ func (t *tickets) recentPos(shard ident.Shard, now clock.Instant) (_ ident.Pos, 
 // init starts the sequence above that of any earlier process of this machine.
 func (t *tickets) init(now clock.Instant) {
 	t.seq = uint64(now)
-	t.changes, t.writes = make(chan struct{}, fsop.MaxSlots), make(chan struct{}, maxWrites)
-	t.writeBacks = make(chan struct{}, maxWriteBacks)
+	t.slots.byShard = map[ident.Shard]*shardSlots{}
 	t.since = map[ident.Shard]heardPos{}
-}
-
-func acquire(ctx context.Context, tokens chan<- struct{}) error {
-	select {
-	case tokens <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return syscall.EINTR
-	}
-}
-
-// quota returns the tokens of which a change needs one beside its slot, or nil.
-func (t *tickets) quota(change *fsop.Change) chan struct{} {
-	switch {
-	case change.Write != nil && change.Write.Grant != 0:
-		return t.writeBacks
-	case change.Write != nil, change.Allocate != nil, change.LeaseWrites != nil, change.SetAttr != nil && change.SetAttr.Size != nil:
-		return t.writes
-	}
-	return nil
 }
 
 // issue waits for a slot.
 func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
-	quota := t.quota(change)
-	if quota != nil {
-		if err := acquire(ctx, quota); err != nil {
-			return err
-		}
-	}
-	if err := acquire(ctx, t.changes); err != nil {
-		if quota != nil {
-			<-quota
-		}
+	slot, err := t.slots.take(ctx, change)
+	if err != nil {
 		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.free) == 0 {
-		t.free = append(t.free, t.slots)
-		t.slots++
-	}
 	t.seq++
-	change.Ticket = fsop.Ticket{Slot: t.free[len(t.free)-1], Seq: t.seq, Since: t.since[change.Subject().Shard()].pos}
-	t.free = t.free[:len(t.free)-1]
+	change.Ticket = fsop.Ticket{Slot: slot, Seq: t.seq, Since: t.since[change.Subject().Shard()].pos}
 	return nil
-}
-
-// settle frees a change's slot.
-func (t *tickets) settle(change *fsop.Change) {
-	t.release(change.Ticket)
-	if quota := t.quota(change); quota != nil {
-		<-quota
-	}
-}
-
-func (t *tickets) release(ticket fsop.Ticket) {
-	t.mu.Lock()
-	t.free = append(t.free, ticket.Slot)
-	t.mu.Unlock()
-	<-t.changes
 }
 
 // change makes a change exactly once. When it returns, with any error, the change has either happened or never will.
@@ -192,6 +133,6 @@ func (c *Client) tryChange(ctx context.Context, change *fsop.Change, payload []b
 	result, err := c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
 	erase()
-	c.tickets.settle(change)
+	c.tickets.slots.settle(change)
 	return result, err
 }

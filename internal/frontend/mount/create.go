@@ -29,7 +29,7 @@ func (fs *fileSystem) tmpfile(r *request, dir *node) error {
 	}
 	n := fs.referenceUnplaced(fs.idOf(attr.Ino), &attr)
 	attr.Nlink = 1 // the kernel takes one off (d_tmpfile in fs/dcache.c)
-	return fs.answerCreate(r, dir, n, in.Flags, func() (fsop.Attr, error) { return attr, nil })
+	return fs.answerCreate(r, dir, n, in.Flags|openedByMaker, func() (fsop.Attr, error) { return attr, nil })
 }
 
 // setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
@@ -101,7 +101,7 @@ func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated 
 		return unix.ESTALE // the reply would set the size of a file that may have pages
 	}
 	n, _ := fs.reference(r.Thread(), &attr, at)
-	return fs.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) {
+	return fs.answerCreate(r, at.dir, n, flags&^openedByMaker, func() (fsop.Attr, error) {
 		if flags&unix.O_TRUNC != 0 {
 			n.changers.addAnyone()
 		}

@@ -34,6 +34,7 @@ func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 			return err
 		}
 		n, _ := fs.reference(r.Thread(), &attr, place{dir, op.Name})
+		n.awaitsMaker.Store(attr.Fixed&fsop.Unclosed != 0)
 		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &attr))))
 		return nil
 	}, place{dir, op.Name})

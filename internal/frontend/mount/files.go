@@ -229,7 +229,7 @@ func (fs *fileSystem) open(r *request, n *node) error {
 	if err := fs.immutables.prepare(r.Context(), n, fs.sharing == sharesNothing); err != nil {
 		return err
 	}
-	out, err := fs.opened(r, n, in.Flags)
+	out, err := fs.opened(r, n, in.Flags|n.makerFlag(in.Flags))
 	if err == nil {
 		fs.sizes.noteOpen(r, n, in.Flags)
 		r.ReplySmall(fusedev.Bytes(&out))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -64,9 +65,12 @@ func (im *immutables) attrTimeout(n *node, attr *fsop.Attr) time.Duration {
 	if !im.keepsNameOf(attr) || !attr.IsDir() && attr.Nlink != 1 {
 		return 0
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.handles > 0 { // It is open as an ordinary file, so a lapse raises its size.
+		return 0
+	}
 	if im.client.Facts().SquashRoot { // a barred look-up needs dropAttr to work
-		n.mu.Lock()
-		defer n.mu.Unlock()
 		now := leaseClock.Now()
 		if now < n.attrHot {
 			return 0
@@ -126,18 +130,37 @@ func (im *immutables) startClean(ctx context.Context, n *node) (err error) {
 	return nil
 }
 
-// released tells the owner when the maker of a file is done with it, if the file is to become immutable.
+// openedByMaker is set among the flags of a handle only if its open has made the file. The kernel takes it from any other OPEN.
+const openedByMaker = unix.O_CREAT
+
+// makerFlag returns openedByMaker for the first open that writes a file which mknod has made.
+func (n *node) makerFlag(flags uint32) uint32 {
+	if flags&unix.O_ACCMODE != unix.O_RDONLY && n.awaitsMaker.Swap(false) {
+		return openedByMaker
+	}
+	return 0
+}
+
+// noteMaker follows each open, and the takeover of a handle, whose attributes are then unknown.
+func (h *handle) noteMaker() {
+	if h.flags&openedByMaker == 0 {
+		return
+	}
+	if attr := h.node.lastAttr(); attr.Fixed&fsop.Unclosed != 0 || attr.Version == 0 {
+		h.BeMaker()
+	}
+}
+
+// released tells the owner when the maker of a file is done with it, if the file is to become immutable. One that has lost a
+// write is not finished.
 func (im *immutables) released(r *request, h *handle) error {
-	if !h.writes() {
+	if !h.IsMaker() {
 		return nil
 	}
-	n := h.node
-	n.mu.Lock()
-	attr, last := n.inode.Attr, n.writable == 1
-	if n.mu.Unlock(); attr.Fixed&fsop.Unclosed == 0 || h.flags&unix.O_CREAT == 0 && !last {
-		return nil
+	if offered, err := im.client.Offers(r.Context(), level.Immutable); !offered {
+		return err
 	}
-	if err := n.awaitSaved(r.Context()); err != nil {
+	if err := h.checkSaved(r.Context()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(im.ctx) // the request's receipt is for its locks, and this change can be repeated

@@ -290,7 +290,7 @@ func readAfterSalvageOfImmutability(t *testing.T, omitted ...*rule.Rule) string 
 	flush, salvage := salvageSteps(ctx, t, c, shoal)
 	b := mountOf(t, c, omitted...)
 	a.write("texture", "old")
-	shoal("immutable", "--when-read-only", "/"+strings.TrimPrefix(a.root, a.dir))
+	shoal("immutable", "--when-read-only", "/texture")
 	flush()
 	must(t, os.Chmod(a.path("texture"), 0o444))
 	wantEqual(t, "whether it is immutable", a.isImmutable("texture"), true)
@@ -307,4 +307,22 @@ func TestASalvageUndoesNothingThatAKernelKeeps(t *testing.T) {
 func TestAKernelKeepsWhatASalvageUndoesWithoutItsRule(t *testing.T) {
 	devtest.Costly(t)
 	wantEqual(t, "the file", readAfterSalvageOfImmutability(t, fsclient.RuleFinalOnceStored), "old")
+}
+
+// When its lease lapses, the size of such a file is raised out of reach. So the kernel must not answer stat without asking.
+func TestTheKernelDoesNotKeepTheSizeOfAFileThatBecameImmutableWhileOpen(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("textures")
+	a.write("textures/wood", "texture")
+	file := b.open("textures/wood", os.O_RDONLY)
+	a.makeImmutable("textures")
+	stat := func() { must(t, unix.Fstat(int(file.Fd()), new(unix.Stat_t))) }
+	stat()
+	coolDown()
+	stat()
+	b.freeze(t)
+	coolDown()
+	thaw := time.AfterFunc(200*time.Millisecond, func() { _ = b.process.Process.Signal(unix.SIGCONT) })
+	stat()
+	wantEqual(t, "whether stat has returned without the mount", thaw.Stop(), false)
 }

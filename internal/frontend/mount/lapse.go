@@ -128,6 +128,7 @@ func (fs *fileSystem) lapse(n *node) {
 	covered := func() bool { return lasts(n.sizeLease.Until()) || n.handles == 0 }
 	raiseAt := leaseClock.Now().Add(raiseAfter)
 	fs.dropAttr(n)
+	_ = fs.conn.DropAttr(n.id) // The timeout that an immutable file got before its open is not recorded.
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	fs.pages.drop(n)

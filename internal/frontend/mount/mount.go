@@ -142,7 +142,7 @@ func (fs *fileSystem) serve(stop func(), opts Options) error {
 	fs.background.Go(func() { fs.logWaits(opts.Stuck) })
 	fs.background.Go(fs.holdFiles)
 	if opts.InodeBytes > 0 {
-		fs.background.Go(func() { fs.prune(int(opts.InodeBytes / nodeBytes)) })
+		fs.background.Go(func() { fs.prune(int(opts.InodeBytes/nodeBytes), &fs.snapshots.nodes) })
 	}
 	served := make(chan error, 1)
 	go func() { served <- fs.conn.Serve(fs.ctx, observe(fs, opts.Observe)) }()

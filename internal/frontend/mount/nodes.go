@@ -61,6 +61,7 @@ type node struct {
 
 	immutableAt atomic.Uint64 // that of the last attributes
 	gone        atomic.Bool   // the owner's last word on the file's size was that it has no such inode
+	awaitsMaker atomic.Bool   // mknod has made the file here, and nobody has opened it for writing
 
 	lookups atomic.Uint64 // the kernel's references, or more after a crash; it falls only under names.mu
 

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -16,9 +18,9 @@ const (
 
 // prune asks the kernel to forget inodes while it knows too many. It would otherwise keep all that a walk has seen, until
 // the machine ran short of memory. It forgets none that is in use.
-func (ns *names) prune(most int) {
+func (ns *names) prune(most int, past *pastNodes) {
 	for pause, before := pruneEvery, 0; clock.Sleep(ns.ctx, pause) == nil; {
-		excess, known := ns.nodesBeyond(most)
+		excess, known := ns.nodesBeyond(most, past)
 		if pause = pruneEvery; known == before { // the mount is idle, or they are all in use
 			pause = 10 * pruneEvery
 		}
@@ -33,16 +35,25 @@ func (ns *names) prune(most int) {
 }
 
 // nodesBeyond picks nodes at random if there are too many, so that an eighth of the room would be free without them.
-func (ns *names) nodesBeyond(most int) (excess []fusedev.NodeID, known int) {
+// Those of snapshots count too, and give their share.
+func (ns *names) nodesBeyond(most int, past *pastNodes) (excess []fusedev.NodeID, known int) {
 	ns.mu.RLock()
 	defer ns.mu.RUnlock()
-	if known = len(ns.nodes); known <= most {
+	past.mu.Lock()
+	defer past.mu.Unlock()
+	if known = len(ns.nodes) + len(past.byID); known <= most {
 		return nil, known
 	}
-	for id := range ns.nodes {
-		if excess = append(excess, id); len(excess) >= min(known-most+most/8, most) {
-			break
+	pickUpTo := func(count int, ids iter.Seq[fusedev.NodeID]) {
+		for id := range ids {
+			if len(excess) >= count {
+				break
+			}
+			excess = append(excess, id)
 		}
 	}
+	wanted := min(known-most+most/8, most)
+	pickUpTo(wanted*len(past.byID)/known, maps.Keys(past.byID))
+	pickUpTo(wanted, maps.Keys(ns.nodes))
 	return excess, known
 }

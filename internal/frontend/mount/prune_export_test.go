@@ -18,8 +18,12 @@ func init() {
 		if name, _ := fusedev.CutName(rest); name != KnownInodes {
 			return getxattr(fs, r, n)
 		}
-		_, known := fs.nodesBeyond(0)
-		r.Reply([]byte(strconv.Itoa(known)))
+		past := &fs.snapshots.nodes
+		fs.mu.RLock()
+		defer fs.mu.RUnlock()
+		past.mu.Lock()
+		defer past.mu.Unlock()
+		r.Reply([]byte(strconv.Itoa(len(fs.nodes) + len(past.byID))))
 		return nil
 	}
 }

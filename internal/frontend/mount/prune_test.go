@@ -45,6 +45,12 @@ func TestAMountWithLittleMemoryHasTheKernelForgetIdleFiles(t *testing.T) {
 	for i := range 5 * mostInodes {
 		must(t, os.WriteFile(filepath.Join(top, strconv.Itoa(i)), []byte{byte(i)}, 0o644))
 	}
+	f, snapshot := folder{t: t, root: top}, snapshotName()
+	f.shoal("snapshot", "create", snapshot)
+	defer f.shoal("snapshot", "delete", snapshot)
+	for i := range 5 * mostInodes {
+		must(t, unix.Stat(f.past(snapshot, strconv.Itoa(i)), new(unix.Stat_t)))
+	}
 	for began, text := time.Now(), make([]byte, 16); ; time.Sleep(50 * time.Millisecond) {
 		n, err := unix.Getxattr(top, mount.KnownInodes, text)
 		must(t, err)

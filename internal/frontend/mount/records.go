@@ -108,6 +108,7 @@ func (fs *fileSystem) newHandle(n *node, record *ledger.Record[handleRecord], sa
 		h.holders = saved.holders
 	}
 	fs.addHandle(saved.ID, h, fsop.User{UID: saved.UID, GID: saved.GID, Checked: true})
+	h.noteMaker()
 	return h
 }
 
@@ -178,6 +179,9 @@ func (fs *fileSystem) restore() {
 		if h.saveLost(); h.isFinal() {
 			n.tooSmall, n.tooLarge, n.clear = false, false, true
 			continue
+		}
+		if h.writes() {
+			h.MayBeCharged()
 		}
 		n.changers.addAnyone()
 		open[n] = true

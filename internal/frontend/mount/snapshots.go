@@ -52,8 +52,11 @@ func (s *snapshots) claims(r *request) (bool, error) {
 
 // isFolder reports whether the first of a request's names stands for the folder of snapshots.
 func (s *snapshots) isFolder(ctx context.Context, dir fusedev.NodeID, names []byte) (bool, error) {
-	if dir != fusedev.RootID || !bytes.HasPrefix(names, []byte(fsop.SnapshotsDir+"\x00")) || !level.Snapshots.Open(s.client.Level()) {
+	if dir != fusedev.RootID || !bytes.HasPrefix(names, []byte(fsop.SnapshotsDir+"\x00")) {
 		return false, nil
+	}
+	if offered, err := s.client.Offers(ctx, level.Snapshots); !offered {
+		return false, err
 	}
 	found, err := s.client.Lookup(ctx, s.client.Facts().Root, fsop.SnapshotsDir)
 	return found.Ino == 0, err

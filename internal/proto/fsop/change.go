@@ -241,6 +241,8 @@ type Write struct {
 	Number, After uint64
 	// Unrenewed means that the answer need not renew the surrendered leases.
 	Unrenewed bool
+	// ByMaker says that the descriptor has made the file, which may be Unclosed.
+	ByMaker bool
 }
 
 // IsWriteBack reports whether the write has stores through a mapping.

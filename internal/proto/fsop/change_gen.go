@@ -3147,8 +3147,8 @@ func (z *Whole) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -3166,6 +3166,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.After)
 	o = msgp.AppendBool(o, z.Unrenewed)
+	o = msgp.AppendBool(o, z.ByMaker)
 	return
 }
 
@@ -3250,6 +3251,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByMaker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByMaker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3264,7 +3273,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

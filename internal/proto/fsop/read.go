@@ -156,6 +156,8 @@ const (
 	KeepSilentFor = 24 * time.Hour
 	// KeepLocksFor is how long after a client's last Keep or lock request for an inode a rival can break its locks.
 	KeepLocksFor = 10 * time.Second
+	// KeepMakingFor is how long after the last Keep that was Making a file a chmod can make that immutable without its maker.
+	KeepMakingFor = KeepLocksFor
 )
 
 // KeepRequest tells a shard which of its inodes a client still uses. It also keeps the client's locks there.
@@ -164,6 +166,8 @@ type KeepRequest struct {
 	Shard  ident.Shard
 	Open   []ident.Ino `confine:"drop"`
 	Locked []ident.Ino `confine:"own"`
+	// Making has the Unclosed files that the client has made, and still has open.
+	Making []ident.Ino `confine:"drop"`
 }
 
 // KeepReply lists those of Locked on which the client has no lock.

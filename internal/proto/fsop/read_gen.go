@@ -487,8 +487,8 @@ func (z *KeepReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Client.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Client")
@@ -512,6 +512,14 @@ func (z *KeepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Locked[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Locked", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Making)))
+	for za0003 := range z.Making {
+		o, err = z.Making[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Making", za0003)
 			return
 		}
 	}
@@ -593,6 +601,31 @@ func (z *KeepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Making")
+			return
+		}
+		if zb0004 > z6a9b9abelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Making) >= int(zb0004) {
+			z.Making = (z.Making)[:zb0004]
+		} else {
+			z.Making = make([]ident.Ino, zb0004)
+		}
+		for za0003 := range z.Making {
+			bts, err = z.Making[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Making", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -614,6 +647,10 @@ func (z *KeepRequest) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Locked {
 		s += z.Locked[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Making {
+		s += z.Making[za0003].Msgsize()
 	}
 	return
 }

@@ -13,6 +13,10 @@ import (
 // WriteLeaseTerm is how long after its last renewal arrived a write lease can be closed without its holder.
 const WriteLeaseTerm = clock.LeaseTerm
 
+// UnsavedLeaseTerm is the same for a lease with Unsaved, whose close loses writes that have returned. Like a lock, it
+// outlasts its holder's search for a way around a node that it cannot reach.
+const UnsavedLeaseTerm = KeepLocksFor
+
 // The calls of a write lease's holder.
 var (
 	// WriteBack makes a Write that has a Grant. It has a budget of its own, since other writes wait for it.

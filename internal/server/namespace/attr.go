@@ -68,7 +68,10 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	if set.MtimeNow {
 		node.Mtime = node.Ctime
 	}
-	t.fixIfReadOnly(&node)
+	if set.Mode != nil || set.Xattrs != nil { // No other change publishes a file, least of all a truncation.
+		node.closeIfAbandoned(req)
+		t.fixIfReadOnly(&node)
+	}
 	if err := node.checkStoresSaved(); err != nil {
 		return fsop.Attr{}, err
 	}

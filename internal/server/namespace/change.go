@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
@@ -43,6 +44,10 @@ type Request struct {
 	By *event.Actor
 	// Confined is the project of the sender's credential, or zero.
 	Confined ident.Project
+	// CallerLevel is that of the sender's release.
+	CallerLevel level.Level
+	// Maker is what is known of the subject's, if that is fsop.Unclosed.
+	Maker Maker
 }
 
 // Opener returns the client that may have open what the change makes, or zero for the runner of a job. A runner does not poll,
@@ -130,7 +135,7 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	case req.Allocate != nil:
 		result.Attr, err = t.allocate(req)
 	case req.SetXattr != nil:
-		err = t.setXattr(&req.User, req.SetXattr)
+		err = t.setXattr(req)
 	case req.Clone != nil:
 		result, err = t.clone(req)
 	case req.Fix != nil:

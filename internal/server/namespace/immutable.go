@@ -41,8 +41,13 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 		t.refund(&node)
 	}
 	before := node.Fixed
-	if t.addFixity(&node, add); req.Fix.Closed {
+	switch t.addFixity(&node, add); {
+	case req.isMakersClose():
 		node.Fixed &^= fsop.Unclosed
+	case add == 0:
+		return node.Attr, nil
+	default:
+		node.closeIfAbandoned(req)
 	}
 	if t.fixIfReadOnly(&node); node.Fixed == before {
 		return node.Attr, nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -60,6 +61,15 @@ func (v View) leased(lease fsop.WriteLease) (node inode, open bool, err error) {
 func (v View) IsOpen(lease fsop.WriteLease) (bool, error) {
 	_, open, err := v.leased(lease)
 	return open, err
+}
+
+// TermOf returns for how long the holder of a write lease may be silent.
+func (v View) TermOf(lease fsop.WriteLease) (time.Duration, error) {
+	node, open, err := v.leased(lease)
+	if open && node.Unsaved {
+		return fsop.UnsavedLeaseTerm, nil
+	}
+	return fsop.WriteLeaseTerm, err
 }
 
 func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {

@@ -20,13 +20,20 @@ func (v View) Xattrs(a *fsop.Attr) ([]fsop.Xattr, error) {
 	return list.All, err
 }
 
-func (t *Txn) setXattr(user *fsop.User, set *fsop.SetXattr) error {
+func (t *Txn) setXattr(req *Request) error {
+	user, set := &req.User, req.SetXattr
 	node, err := t.inode(fsop.AttrKey(set.Ino))
 	if err = cmp.Or(err, mayAlter(&node.Attr, fsop.FixedAttrs)); err != nil {
 		return err
 	}
 	if fsop.IsACLName(set.Name) {
-		return t.setACL(user, &node, set)
+		if err := t.setACL(user, &node, set); err != nil || set.Name == fsop.DefaultACLName || node.Fixed&fsop.WhenReadOnly == 0 {
+			return err
+		}
+		node.closeIfAbandoned(req)
+		t.fixIfReadOnly(&node)
+		t.putInode(&node)
+		return node.checkStoresSaved()
 	}
 	// The kernel takes a program's capabilities away in the name of whoever changes it.
 	goesWithAChange := set.Remove && set.Name == "security.capability" && user.Checked && (user.Owns(&node.Attr) || user.May(&node.Attr, unix.W_OK))

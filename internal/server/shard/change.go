@@ -38,7 +38,7 @@ type slot struct {
 
 // change checks a client's change, and passes it to the owner of its subject.
 func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
-	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
+	req := &namespace.Request{Change: c, PayloadLength: len(payload), CallerLevel: wire.CallerLevel(ctx)}
 	if err := validateRequest(req, from, payload); err != nil {
 		reply(nil, err)
 		return
@@ -166,6 +166,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 	if id := answer.Result.Attr.Project; id != 0 && req.Write != nil && req.Write.IsWriteBack() {
 		accountant{o}.reportStores(id)
 	}
+	unclosedFiles{o}.noteChange(req, &answer.Result.Attr)
 	contended := o.host.foreground.note(req.Change, o.host.Clock.Now())
 	finish := func(err error) {
 		o.releaseSlot(mine)
@@ -250,6 +251,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		}
 		proposal.Build = func(t *namespace.Txn) (err error) {
 			o.noteFirstRenewal(req)
+			req.Maker = unclosedFiles{o}.makerOf(req)
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}

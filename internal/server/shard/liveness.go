@@ -34,6 +34,7 @@ type clientLiveness struct {
 	// marked is when it last told the orphans' clock how long it had listened, or a later time from which it next will.
 	marked           clock.Instant
 	lockers, writers map[holding]clock.Instant
+	makers           makerWords
 	// ticked is when the owner was last known to run. inside counts each client's renewals that it has yet to answer.
 	ticked clock.Instant
 	inside map[ident.Client]int
@@ -50,7 +51,7 @@ type clientLiveness struct {
 
 func newClientLiveness() clientLiveness {
 	return clientLiveness{
-		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{},
+		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{}, makers: makerWords{},
 		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{},
 	}
 }
@@ -64,8 +65,9 @@ func decrement[K comparable](counts map[K]int, key K) {
 // forget drops what is too old to matter.
 func (k *clientLiveness) forget(now clock.Instant) {
 	k.queues.forget(now)
+	k.makers.forget(now)
 	maps.DeleteFunc(k.lockers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
-	maps.DeleteFunc(k.writers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.WriteLeaseTerm })
+	maps.DeleteFunc(k.writers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.UnsavedLeaseTerm })
 }
 
 // termRemaining returns how much of a term remains that began when a client was last heard. The caller holds o.mu.
@@ -102,11 +104,11 @@ func (o *owner) beginRenewal(client ident.Client, heard map[holding]clock.Instan
 }
 
 // writeLeaseLeft returns how long it is until a silent client's write lease may be closed. The caller holds o.mu.
-func (o *owner) writeLeaseLeft(h holding) time.Duration {
+func (o *owner) writeLeaseLeft(h holding, term time.Duration) time.Duration {
 	if o.liveness.inside[h.client] > 0 {
-		return fsop.WriteLeaseTerm
+		return term
 	}
-	return o.termRemaining(fsop.WriteLeaseTerm, o.liveness.writers[h])
+	return o.termRemaining(term, o.liveness.writers[h])
 }
 
 // locksLeft returns how long it is until a rival can break a client's locks, and with them its write lease.
@@ -117,7 +119,7 @@ func (o *owner) locksLeft(h holding) time.Duration {
 	if missed := o.host.Grantor.Missed(h.client); missed > 0 && k.lockers[h] == 0 {
 		left = min(left, fsop.KeepLocksFor-min(o.log.Silence(h.client), missed+lastHeardWithin))
 	}
-	return max(left, o.writeLeaseLeft(h))
+	return max(left, o.writeLeaseLeft(h, fsop.WriteLeaseTerm))
 }
 
 // isSilent reports whether a holder whose locks have so long left has missed a renewal.
@@ -149,6 +151,7 @@ func (o *owner) noteFirstRenewal(req *namespace.Request) {
 
 // keep renews a client's open files and locks, and tells it which of its locks are gone.
 func (o *owner) keep(ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
+	unclosedFiles{o}.noteKeep(req)
 	if len(req.Locked) > 0 {
 		defer o.beginRenewal(req.Client, o.liveness.lockers, req.Locked...)()
 		wire.WillWait(ctx)

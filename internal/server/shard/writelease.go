@@ -81,7 +81,11 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 		var left time.Duration
 		var woken <-chan struct{}
 		err := o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) (err error) {
-			if woken, left = o.commits.Woken(), o.writeLeaseLeft(holding{lease.Client, lease.Ino}); left <= 0 || !RuleCloseWaits.Kept() {
+			term, err := t.TermOf(lease)
+			if err != nil {
+				return err
+			}
+			if woken, left = o.commits.Woken(), o.writeLeaseLeft(holding{lease.Client, lease.Ino}, term); left <= 0 || !RuleCloseWaits.Kept() {
 				open = false
 				return t.BreakWrites(lease)
 			}

@@ -1,0 +1,32 @@
+package client_test
+
+import (
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func TestASnapshotFromBeforeItsProjectDoesNotExistForAVendor(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
+		expect(t, a.Mkdir("reef", 0o755), nil)
+		expect(t, cluster.Admin().CreateSnapshot(t.Context(), "old", func(admin.Progress) {}), nil)
+		vendor := dialAs(t, cluster, vendorOf(t, cluster, "/reef"))
+		defer vendor.Close()
+		expect(t, errOf(vendor.Snapshot("old")), syscall.ENOENT)
+	})
+}
+
+func TestAFolderOfADeletedSnapshotIsStale(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, _ *client.FS) {
+		operator := cluster.Admin()
+		expect(t, a.Mkdir("shot", 0o755), nil)
+		expect(t, operator.CreateSnapshot(t.Context(), "night", func(admin.Progress) {}), nil)
+		shot, _ := must(must(a.Snapshot("night")).Open("shot")).(fs.ReadDirFile)
+		expect(t, operator.DeleteSnapshots(t.Context(), must(operator.FindSnapshots(t.Context(), "night")), func(admin.Progress) {}), nil)
+		expect(t, errOf(shot.ReadDir(-1)), syscall.ESTALE)
+	})
+}

@@ -1,0 +1,83 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+)
+
+// closeFully returns once the mount has dealt with the close, since it answers for a lock only after its releases.
+func closeFully(t *testing.T, file *os.File, rival folder, name string) {
+	must(t, errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), file.Close()))
+	other := rival.open(name, os.O_RDONLY)
+	must(t, errors.Join(unix.Flock(int(other.Fd()), unix.LOCK_EX), unix.Flock(int(other.Fd()), unix.LOCK_UN)))
+}
+
+func TestAFileIsPublishedByItsMakersCloseAlone(t *testing.T) {
+	needRoot(t)
+	a, b := withKeeper(t)
+	a.makeImmutable(".", "--when-read-only")
+	must(t, unix.Mknod(b.path("by mknod"), unix.S_IFREG|0o644, 0))
+	for _, name := range []string{"by mknod", "by open"} {
+		made := b.open(name, os.O_WRONLY|os.O_CREATE)
+		must(t, made.Chmod(0o444))
+		closeFully(t, a.open(name, os.O_WRONLY|os.O_CREATE), b, name)
+		add(t, made, "bytes")
+		must(t, unix.Kill(b.server, unix.SIGKILL))
+		must(t, made.Close()) // The successor hears of this before it knows the file.
+		b.awaitServer(t)
+		eventually(t, "the file is immutable", func() bool { return a.isImmutable(name) })
+	}
+}
+
+func TestAnACLWithoutWritePermissionPublishesAFile(t *testing.T) {
+	t.Parallel()
+	own, mount := withACLs(t, true)
+	a, _ := inNewFolder(t, mount(), &mounted{})
+	if said, err := exec.Command(program, "immutable", "/"+filepath.Base(a.root), "--when-read-only", "--dir", own.Dir()).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	must(t, errors.Join(os.WriteFile(a.dir+"/wood", nil, 0o644), os.Rename(a.dir+"/wood", a.path("wood"))))
+	must(t, unix.Setxattr(a.path("wood"), "system.posix_acl_access", aclValue([3]int{1, 4, -1}, [3]int{4, 4, -1}, [3]int{32, 4, -1}), 0))
+	wantEqual(t, "whether the file is immutable", a.isImmutable("wood"), true)
+}
+
+// mountedBy returns the folder as a mount of an earlier release shows it.
+func (f folder) mountedBy(t *testing.T, release level.Level) folder {
+	dir := openTempDir(t)
+	said, err := exec.Command(devtest.ReleasedBinary(t, release), "mount", dir, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
+		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", cluster.CredentialFile(creds.Client)).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	t.Cleanup(func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	return folder{t: t, root: filepath.Join(dir, filepath.Base(f.root))}
+}
+
+func TestMountsOfEarlierReleasesPublishWholeFiles(t *testing.T) {
+	needRoot(t)
+	a, _ := twoMounts(t)
+	a.makeImmutable(".", "--when-read-only")
+	made := a.open("new", os.O_WRONLY|os.O_CREATE)
+	must(t, made.Chmod(0o444))
+	oldest, previous := a.mountedBy(t, level.Oldest), a.mountedBy(t, level.Previous)
+
+	old := oldest.open("old", os.O_WRONLY|os.O_CREATE)
+	must(t, old.Chmod(0o444))
+	add(t, old, "bytes")
+	must(t, errors.Join(old.Close(), os.Chmod(oldest.path("old"), 0o444)))
+	wantEqual(t, "whether the old mount's file is immutable", a.isImmutable("old"), true)
+
+	add(t, made, "first half")
+	closeFully(t, previous.open("new", os.O_WRONLY), a, "new")
+	add(t, made, "second half")
+}
