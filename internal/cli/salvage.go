@@ -18,7 +18,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
-const listsLost = "It is not known which clients were evicted, nor for sure which credentials were revoked: do both again. Nodes that were drained can join again."
+const (
+	listsLost    = "It is not known for sure which clients were evicted, nor which credentials were revoked: do both again. Nodes that were drained can join again."
+	settingsLost = "ACLs, the audit log and the schedule of snapshots may be off, or as at the last start: set them again. Until then, files with an ACL give EACCES.\n" +
+		"The scheduled snapshots that are left no longer expire, so delete them when you do not need them."
+)
 
 func salvageCommand() *cobra.Command {
 	var target reach
@@ -108,9 +112,7 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 		}
 		return errors.Join(o.Report(plan), plan.Obstacles(), errors.New(advice))
 	}
-	if plan.ListsLost { // a repeat finds the new configuration, and does not know
-		fmt.Fprintln(out, listsLost)
-	}
+	printForgotten(out, plan) // A repeat finds the new configuration, and does not know.
 	switch err := plan.Apply(ctx); {
 	case err != nil:
 		return err
@@ -120,6 +122,15 @@ func runSalvage(ctx context.Context, out io.Writer, cluster *admin.Cluster, o sa
 		fmt.Fprintln(out, "Salvaged. Start nodes with empty journal folders, and run `shoal fsck --repair`.")
 	}
 	return nil
+}
+
+func printForgotten(out io.Writer, plan *salvage.Plan) {
+	if plan.ListsLost {
+		fmt.Fprintln(out, listsLost)
+	}
+	if plan.SettingsLost {
+		fmt.Fprintln(out, settingsLost)
+	}
 }
 
 func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
@@ -142,6 +153,9 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 		}
 		if s.Empty && s.ID == ident.Root.Shard() {
 			fmt.Fprintln(out, "the root folder is made anew, and only root may enter it: give it its owner and mode again, on a mount that does not squash root")
+		}
+		for _, job := range s.Jobs {
+			fmt.Fprintf(out, "shard %d ends the clone or removal of %q, which may leave a hidden folder beside that\n", s.ID, job.Target.Name)
 		}
 		if s.Repeated {
 			fmt.Fprintf(out, "shard %d is as an earlier salvage left it, which may have done without a checkpoint\n", s.ID)
@@ -166,8 +180,12 @@ func printSalvage(out io.Writer, plan *salvage.Plan, running bool) {
 	} else {
 		fmt.Fprintln(out, "No node answers, so every journal is given up. A salvage keeps more if the nodes whose disks are left are running.")
 	}
-	if plan.ListsLost {
-		fmt.Fprintln(out, listsLost)
+	printForgotten(out, plan)
+	for _, name := range plan.SnapshotsGivenUp() {
+		fmt.Fprintf(out, "Snapshot %q is given up, in part or whole, even if it is from before the time below.\n", name)
+	}
+	if !flushesKept {
+		fmt.Fprintln(out, "Workers may have cached immutable files that are now undone: mount each of them again.")
 	}
 	fmt.Fprintf(out, "Files known to be damaged: %d.\n", damaged)
 	if short > 0 {

@@ -5,6 +5,9 @@ var (
 	// Fingerprints lets an imported file's inode hold the fingerprint of its original.
 	Fingerprints = Gate{Current, "fingerprints of imported files"}
 
+	// GuardedSeals lets a checkpoint's seal have a note that the salvages of earlier releases refuse.
+	GuardedSeals = Gate{Current, "seals that keep older salvages out"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 )

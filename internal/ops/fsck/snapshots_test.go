@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -52,7 +54,10 @@ func TestASalvageKeepsTheSnapshotsThatWereStored(t *testing.T) {
 					w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
 					wantError = syscall.ENOENT
 				}
-				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+				plan := w.plan(salvage.Options{})
+				if w.must(plan.Apply(w.ctx)); !slices.Equal(plan.SnapshotsGivenUp(), []string{"unstored"}) {
+					w.Errorf("the salvage gives up %v", plan.SnapshotsGivenUp())
+				}
 				w.startAll()
 				if got, err := w.readPast("stored", f.ino); !bytes.Equal(got, f.flushed) {
 					w.Errorf("the stored snapshot has other bytes: %v", err)
@@ -60,13 +65,62 @@ func TestASalvageKeepsTheSnapshotsThatWereStored(t *testing.T) {
 				if _, err := w.readPast("unstored", f.ino); !errors.Is(err, wantError) {
 					w.Errorf("the other gives %v", err)
 				}
-				for _, problem := range w.check().Problems {
-					if !problem.Harmless && !strings.Contains(problem.What, "a salvage found") {
-						w.Errorf("fsck finds %+v", problem)
-					}
-				}
+				w.expectOnlyLostBytes()
 			})
 		})
+	}
+}
+
+func (w *world) expectPast(snapshot string, ino ident.Ino, want []byte) {
+	w.Helper()
+	if got, err := w.readPast(snapshot, ino); !bytes.Equal(got, want) {
+		w.Errorf("snapshot %s has other bytes: %v", snapshot, err)
+	}
+}
+
+func TestARemovedFileCostsASalvageNoSnapshot(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 1, FlushAfter: 2 * time.Second}, func(w *world) {
+		w.put(ident.Root, "temporary", 5000)
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "temporary"}))
+		frame := w.put(ident.Root, "frame", 5000)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "monday", nil))
+		w.write(frame, 0, contents("later", 5000))
+		time.Sleep(20 * time.Second)
+		loseJournals(w)
+		w.reconnect()
+		w.expectPast("monday", frame, contents("frame", 5000))
+		_, err := w.repair()
+		w.must(err)
+		time.Sleep(2 * fsop.KeepOpenFor) // for the purge of the removed file
+		w.expectHarm()
+	})
+}
+
+func TestASalvageKeepsTheSnapshotsThatAJournalHas(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 1}, func(w *world) {
+		frame, versions := w.put(ident.Root, "frame", 5000), [][]byte{contents("frame", 5000)}
+		for i := range 3 {
+			w.must(w.Admin().CreateSnapshot(w.ctx, fmt.Sprint(i), nil))
+			next := slices.Clone(versions[i])
+			copy(next[1000*i:], contents(fmt.Sprint(i), 1500))
+			w.write(frame, 1000*i, next[1000*i:][:1500])
+			versions = append(versions, next)
+		}
+		time.Sleep(5 * time.Second)
+		w.salvageFrom(w.Names(simcluster.AllNodes)[0])
+		for i := range 3 {
+			w.expectPast(fmt.Sprint(i), frame, versions[i])
+		}
+		w.expect(frame, versions[3])
+		w.expectOnlyLostBytes()
+	})
+}
+
+func (w *world) expectOnlyLostBytes() {
+	for _, problem := range w.check().Problems {
+		if !problem.Harmless && !strings.Contains(problem.What, "a salvage found") {
+			w.Errorf("fsck finds %+v", problem)
+		}
 	}
 }
 

@@ -83,6 +83,7 @@ func loadStopped(ctx context.Context, store *config.Store) (*config.Config, erro
 
 func sourceIn(c *config.Config) *Source {
 	s := &Source{cluster: c.Cluster, epoch: c.Epoch, level: c.Level, offered: c.Offered, unrepaired: c.Unrepaired, snapshots: c.Snapshots, policy: c.Policy}
+	s.snapshots.BackedUp = 0 // The new tree has no backup.
 	for _, shard := range c.Shards {
 		s.shards = append(s.shards, shard.Base)
 	}

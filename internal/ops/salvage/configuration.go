@@ -75,6 +75,9 @@ func (p *Plan) supposeConfiguration(ctx context.Context) (err error) {
 	if err := p.readHistory(ctx); err != nil {
 		return err
 	}
+	if p.ListsLost {
+		p.SettingsLost = !p.ledger.TakeSettings(spare.Ledger)
+	}
 	if slices.Contains(p.ledger.Revoked, p.o.Serial) {
 		return errRevoked
 	}
@@ -104,7 +107,7 @@ func (p *Plan) readHistory(ctx context.Context) error {
 		}
 		p.ledger.Ledger = &watermark.Ledger{
 			Shards: entry.Shards, Lives: entry.Lives, LivesSince: entry.LivesSince, LivesForgotten: entry.LivesForgotten, Recorded: entry.Recorded,
-			ACLs: entry.ACLs, Audit: entry.Audit,
+			ACLs: entry.ACLs, Audit: entry.Audit, Evicted: entry.Evicted, Snapshots: config.Snapshots{Schedule: entry.Snapshots.Schedule},
 		}
 	}
 	revoked, err := watermark.Revocations(ctx, p.store, entries, p.ledger.Revoked)
@@ -142,7 +145,10 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 		LivesSince: cmp.Or(p.ledger.LivesSince, epoch), LivesForgotten: p.ledger.LivesForgotten,
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)}, Changed: slices.Repeat([]ident.Epoch{epoch}, shards),
 	}
-	if c.Policy.ACLs, c.Policy.Audit = p.ledger.ACLs, p.ledger.Audit; c.Policy.ACLs || c.Policy.Audit {
+	c.Policy = config.Policy{Slowings: p.ledger.Slowings, ACLs: p.ledger.ACLs, Audit: p.ledger.Audit}
+	// The marks say which snapshots there are.
+	c.Snapshots = config.Snapshots{Schedule: p.ledger.Snapshots.Schedule, Freed: p.ledger.Snapshots.Freed, BackedUp: p.ledger.Snapshots.BackedUp}
+	if !c.Policy.Equal(new(config.Policy)) || len(c.Snapshots.Schedule) > 0 {
 		c.Level = level.Policies.Level // No lower level has a policy.
 	}
 	if len(p.ledger.Lives) == 0 && !p.wentBack {

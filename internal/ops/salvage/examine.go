@@ -197,14 +197,17 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 	if report.Empty = s.last == 0 && report.Skipped != nil; report.Empty && !slices.Contains(p.o.StartEmpty, s.id) {
 		return nil, withCure(s.id, report.Skipped)
 	}
-	if p.NewConfiguration {
-		summary, err := s.view.Summary()
-		if err != nil {
-			return nil, err
-		}
-		report.level = summary.Level
+	summary, err := s.view.Summary()
+	if report.level = summary.Level; err == nil && summary.Jobs > 0 {
+		report.Jobs, err = s.view.RunningJobs()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if err := s.findLosses(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.sortMarks(report); err != nil {
 		return nil, err
 	}
 	whole, err := s.wholeThrough()
@@ -287,7 +290,7 @@ func (s *state) findLosses(ctx context.Context) error {
 			soundThrough, s.lost[pos] = pos+ident.Pos(len(records))-1, len(records) == 0
 		}
 	}
-	dirty, err := s.dirtyChunks()
+	dirty, err := s.dirtyChunks(s.view)
 	if err != nil {
 		return err
 	}
@@ -306,11 +309,19 @@ func (s *state) findLosses(ctx context.Context) error {
 	return nil
 }
 
+// withPast returns a view that also finds the versions of chunks that only snapshots have.
+func (s *state) withPast() (namespace.View, error) {
+	view := s.view
+	summary, err := view.Summary()
+	view.LastMark = summary.LastMark
+	return view, err
+}
+
 // dirtyChunks returns them oldest first.
-func (s *state) dirtyChunks() (all []namespace.DirtyChunk, _ error) {
+func (s *state) dirtyChunks(view namespace.View) (all []namespace.DirtyChunk, _ error) {
 	taken := map[namespace.Address]bool{}
 	for after := ident.Pos(0); after < s.last; {
-		dirty, reached, err := s.view.Dirty(after, s.last, math.MaxInt64, taken)
+		dirty, reached, err := view.Dirty(after, s.last, math.MaxInt64, taken)
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,7 +33,7 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 	shard, kept := &s.config.Shards[s.id], s.certainThrough()
 	s.last = max(s.last, s.remains.Last, s.series.Last(), shard.Base.Through+shard.Skip) + skippedPositions
 	s.last += ident.Pos(uint32(s.epoch) * 0x9e3779b1) // far from a salvage in a run that a restore has undone, which had another epoch
-	if report.marks, err = s.dropUnstoredMarks(); err != nil {
+	if err := s.dropMarks(report); err != nil {
 		return base, err
 	}
 	for _, loss := range s.losses {
@@ -48,10 +49,15 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 	if err := s.update((*namespace.Txn).DropLocks); err != nil {
 		return base, err
 	}
+	if len(report.Jobs) > 0 {
+		if err := s.update((*namespace.Txn).EndJobs); err != nil {
+			return base, err
+		}
+	}
 	err = s.update(func(t *namespace.Txn) error {
 		t.Salvaged(s.epoch, kept)
-		if s.id != ident.Root.Shard() {
-			return nil
+		if err := t.EndAllowances(); err != nil || s.id != ident.Root.Shard() {
+			return err
 		}
 		_, err := t.Attr(ident.Root)
 		switch {
@@ -69,7 +75,7 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 	}
 	frozen := s.store.Freeze()
 	// The note has the bound, and not the present time, since what was acknowledged in between may be lost.
-	frozen.Note = watermark.At(s.last, report.KeptBefore).Note(s.config.CacheID)
+	frozen.Note = watermark.At(s.last, report.KeptBefore).Note(s.config.CacheID, s.config.Level)
 	base.Through, base.TrimThrough = s.last, s.last
 	base.Manifest, _, err = frozen.Write(ctx)
 	return base, err
@@ -95,15 +101,38 @@ func (s *state) update(build func(*namespace.Txn) error) error {
 	return err
 }
 
-// flush packs every dirty chunk, and retires every patch.
+// flush packs every dirty chunk, and retires every patch. As in an owner, a chunk's versions go in order, each in a later pack.
 func (s *state) flush(ctx context.Context) error {
-	dirty, err := s.dirtyChunks()
-	for err == nil && len(dirty) > 0 {
-		count := 0
-		for size := 0; count < min(len(dirty), packChunks) && size < packBytes; count++ {
-			size += int(dirty[count].Length)
+	view, err := s.withPast()
+	if err != nil {
+		return err
+	}
+	dirty, err := s.dirtyChunks(view)
+	for batch := range slices.Chunk(dirty, packChunks) {
+		if err == nil && view.LastMark != 0 {
+			err = s.update(func(t *namespace.Txn) error { return t.DropLostPast(batch, s.lost) })
 		}
-		err, dirty = s.pack(ctx, dirty[:count]), dirty[count:]
+	}
+	for err == nil && len(dirty) > 0 {
+		var recipes []*namespace.Recipe
+		var again []namespace.DirtyChunk
+		for size := 0; len(dirty) > 0 && len(recipes) < packChunks && size < packBytes; dirty = dirty[1:] {
+			c := dirty[0]
+			recipe, past, err := view.RecipeToFlush(c)
+			if past {
+				again = append(again, c)
+			} else if err == nil {
+				recipe, err = view.RecipeWithout(c.Ino, c.Index, s.lost, s.unnamed[c.Ino])
+			}
+			if err != nil {
+				return err
+			} else if !recipe.Flushed() {
+				recipes, size = append(recipes, recipe), size+int(recipe.Length)
+			}
+		}
+		if dirty = append(dirty, again...); len(recipes) > 0 {
+			err = s.pack(ctx, recipes)
+		}
 	}
 	for after, through := ident.Pos(0), s.last; err == nil && after < through; {
 		err = s.update(func(t *namespace.Txn) (err error) {
@@ -114,17 +143,12 @@ func (s *state) flush(ctx context.Context) error {
 	return err
 }
 
-func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err error) {
+func (s *state) pack(ctx context.Context, recipes []*namespace.Recipe) error {
 	if err := s.packing.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.packing.Release(1)
-	recipes, assembled := make([]*namespace.Recipe, len(chunks)), make([]chunk.Summed, len(chunks))
-	for i, c := range chunks {
-		if recipes[i], err = s.view.RecipeWithout(c.Ino, c.Index, s.lost, s.unnamed[c.Ino]); err != nil {
-			return err
-		}
-	}
+	assembled := make([]chunk.Summed, len(recipes))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
 	for i := range recipes {
@@ -136,7 +160,7 @@ func (s *state) pack(ctx context.Context, chunks []namespace.DirtyChunk) (err er
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	pack, placements := s.store.NewPack(), make([]namespace.Placement, len(chunks))
+	pack, placements := s.store.NewPack(), make([]namespace.Placement, len(recipes))
 	for i, recipe := range recipes {
 		placements[i] = namespace.Placement{Name: recipe.Name, Location: pack.Add(recipe.Name, assembled[i])}
 	}

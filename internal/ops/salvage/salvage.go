@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -78,9 +79,11 @@ type Plan struct {
 	// Shards has, in order, those that need the salvage, of AllShards.
 	Shards    []Shard
 	AllShards int
-	// NewConfiguration is set if the configuration is missing. ListsLost then says that no copy was found of its
-	// lists of evicted clients and drained nodes, and that only the history has told of revoked credentials.
+	// NewConfiguration is set if the configuration is missing. ListsLost then says that the watermarks are too, with their
+	// copy of its lists, and that only the history has told of revoked credentials.
 	NewConfiguration, ListsLost bool
+	// SettingsLost adds that the policy, the schedule and the evictions are at best those of the last start or revocation.
+	SettingsLost bool
 
 	o       Options
 	store   *config.Store
@@ -116,6 +119,8 @@ type Shard struct {
 	Damaged []File
 	// ShortPublications counts those of them that have replaced other files, to which the repair will give their names back.
 	ShortPublications int
+	// Jobs are the clones and removals that were running, and are ended.
+	Jobs []treejob.Job
 	// Skipped is why a newer checkpoint could not be used, if there was one.
 	Skipped error
 	// Empty is set if that leaves nothing of it.
@@ -127,9 +132,10 @@ type Shard struct {
 
 	blank     bool
 	lastEpoch ident.Epoch // of its objects
-	level     level.Level // that it has entered, if the configuration is missing
+	level     level.Level // that it has entered
 	base      config.Checkpoint
 	marks     []namespace.Mark // that base has
+	unstored  []namespace.Mark // that are given up
 	nameless  []ident.Ino      // the files that have lost bytes, and have no link
 	published audit.Lineage
 	kept      keptVersions
@@ -349,6 +355,7 @@ func (p *Plan) fence(ctx context.Context) (epoch ident.Epoch, _ error) {
 			draft.Nodes = nil
 		}
 		for _, s := range p.Shards {
+			draft.Level = max(draft.Level, s.level) // The configuration may be from a salvage that an earlier release could not finish.
 			if s.Obstacle == nil && draft.Stranded(s.ID) {
 				draft.BeginSalvage(s.ID)
 			}

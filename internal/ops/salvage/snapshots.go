@@ -4,28 +4,98 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
 // RuleDropUnstoredMarks keeps a snapshot from changing.
-var RuleDropUnstoredMarks = rule.Declare("a salvage gives up a shard's part of a snapshot that may need the lost journal")
+var RuleDropUnstoredMarks = rule.Declare("a salvage gives up a shard's part of a snapshot that needs the lost journal")
 
-// dropUnstoredMarks gives up the shard's part of each snapshot that may need the lost journal, and returns the other marks.
-func (s *state) dropUnstoredMarks() ([]namespace.Mark, error) {
-	if summary, err := s.view.Summary(); err != nil || summary.LastMark == 0 {
-		return nil, err
+// sortMarks parts the shard's marks into those that are kept and those that are given up. Private marks are in neither list.
+func (s *state) sortMarks(report *Shard) error {
+	view, err := s.withPast()
+	if err != nil || view.LastMark == 0 {
+		return err
 	}
-	after, err := s.view.Unstored()
-	if err == nil {
-		err = namespace.RemoveMarks(s.update, func(m *namespace.Mark) bool { return m.Pos > after && RuleDropUnstoredMarks.Kept() || m.IsPrivate() })
-	}
+	dirty, err := s.dirtyChunks(view)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return s.view.Marks()
+	marks, err := s.view.Marks()
+	if err != nil {
+		return err
+	}
+	marks = slices.DeleteFunc(marks, func(m namespace.Mark) bool { return m.Dropped || m.IsPrivate() })
+	unstored, err := s.view.Unstored(marks, dirty, s.lost)
+	for _, m := range marks {
+		if unstored[m.Number] && RuleDropUnstoredMarks.Kept() {
+			report.unstored = append(report.unstored, m)
+		} else {
+			report.marks = append(report.marks, m)
+		}
+	}
+	return err
+}
+
+// dropMarks removes all but the kept ones.
+func (s *state) dropMarks(report *Shard) error {
+	if summary, err := s.view.Summary(); err != nil || summary.LastMark == 0 {
+		return err
+	}
+	return namespace.RemoveMarks(s.update, func(m *namespace.Mark) bool { return m.IsPrivate() || !report.keeps(m.Number) })
+}
+
+func (s *Shard) keeps(snapshot ident.Epoch) bool {
+	_, found := slices.BinarySearchFunc(s.marks, snapshot, func(m namespace.Mark, n ident.Epoch) int { return cmp.Compare(m.Number, n) })
+	return found
+}
+
+// SnapshotsGivenUp names those that the salvage leaves incomplete, or of which it leaves nothing.
+func (p *Plan) SnapshotsGivenUp() (names []string) {
+	var known config.Snapshots
+	if p.NewConfiguration {
+		known = p.ledger.Snapshots
+	} else if p.config != nil {
+		known = p.config.Snapshots
+	}
+	for _, s := range p.Shards {
+		for _, kept := range known.Kept {
+			if s.Obstacle == nil && !s.keeps(kept.Number) {
+				names = append(names, kept.Name)
+			}
+		}
+		for _, m := range s.unstored {
+			if s.Obstacle == nil && !known.IsDropped(m.Number) {
+				names = append(names, m.Name)
+			}
+		}
+		slices.Sort(names)
+		names = slices.Compact(names)
+	}
+	return names
+}
+
+// relisted describes a snapshot that the configuration lacks, from its mark and from the ledger's copy of the list.
+func (p *Plan) relisted(m *namespace.Mark, all *config.Snapshots) config.Snapshot {
+	found := config.Snapshot{Number: m.Number, Name: m.Name, At: int64(m.At)}
+	if known := p.ledger.Snapshots.Numbered(m.Number); known != nil {
+		found = *known
+	} else if strings.HasPrefix(m.Name, config.ScheduledPrefix) && !p.SettingsLost {
+		for i, series := range all.Schedule {
+			if series.IsDue(time.Unix(0, found.At)) {
+				found.KeptFor, all.Schedule[i].Last = append(found.KeptFor, series.Every), found.At
+			}
+		}
+	}
+	if all.Named(found.Name) != nil {
+		found.Name = fmt.Sprint(found.Name, ".", m.Number)
+	}
+	return found
 }
 
 // relistSnapshots notes which snapshots a salvaged shard lacks. It first lists those again that a lost configuration had.
@@ -37,18 +107,14 @@ func (p *Plan) relistSnapshots(all *config.Snapshots) {
 			if all.Numbered(m.Number) != nil || all.IsDropped(m.Number) {
 				continue
 			}
-			if all.Named(m.Name) != nil {
-				m.Name = fmt.Sprint(m.Name, ".", m.Number)
-			}
-			all.Kept = append(all.Kept, config.Snapshot{Number: m.Number, Name: m.Name, At: int64(m.At)})
+			all.Kept = append(all.Kept, p.relisted(&m, all))
 			slices.SortFunc(all.Kept, func(a, b config.Snapshot) int { return cmp.Compare(a.Number, b.Number) })
 		}
 	}
 	for i := range all.Kept {
 		kept := &all.Kept[i]
 		for _, s := range salvaged {
-			_, found := slices.BinarySearchFunc(s.marks, kept, func(m namespace.Mark, k *config.Snapshot) int { return cmp.Compare(m.Number, k.Number) })
-			kept.Incomplete = kept.Incomplete || !found
+			kept.Incomplete = kept.Incomplete || !s.keeps(kept.Number)
 		}
 	}
 }

@@ -229,6 +229,11 @@ func (s *Snapshots) drop(number ident.Epoch) {
 	}
 }
 
+// HasSchedule reports whether the schedule has just those series, whenever each was last due.
+func (s *Snapshots) HasSchedule(schedule []Series) bool {
+	return slices.EqualFunc(s.Schedule, schedule, func(a, b Series) bool { return a.Every == b.Every && a.Keep == b.Keep })
+}
+
 // SetSeries adds a series to the schedule, or changes how many it keeps. With none to keep it ends the series, whose
 // snapshots then stay until they are deleted.
 func (s *Snapshots) SetSeries(every time.Duration, keep int) error {

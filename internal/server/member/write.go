@@ -209,7 +209,7 @@ func (m *Member) answerPolicy(ctx context.Context, _ creds.Identity, change *con
 }
 
 func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*control.Known, [][]byte, error) {
-	err := config.ErrSuperseded
+	err, schedule := config.ErrSuperseded, m.Config().Snapshots.Schedule
 	for errors.Is(err, config.ErrSuperseded) {
 		if err := request.CheckBucket(ctx, m.o.Store, m.Config()); errors.Is(err, watermark.ErrCopiedOver) {
 			return nil, nil, wire.Errorf(wire.Failed, "%v", err)
@@ -218,7 +218,7 @@ func (m *Member) answerRequest(ctx context.Context, request *planner.Request) (*
 		}
 		err = m.submit(ctx, request)
 	}
-	if err == nil && request.ChangesAccess() && m.o.CopyAccess != nil {
+	if err == nil && (request.ChangesAccess() || !m.Config().Snapshots.HasSchedule(schedule)) && m.o.CopyAccess != nil {
 		if err := m.o.CopyAccess(ctx, m.Config()); err != nil {
 			return nil, nil, wire.Errorf(wire.Busy, "node %s: %v", m.o.Name, err)
 		}

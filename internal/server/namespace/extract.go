@@ -26,21 +26,22 @@ type extraction struct {
 	set  func(key string, value []byte)
 	err  error
 
-	mark    Mark
-	summary Summary
-	named   map[ident.Ino]bool
-	tally   tally
-	queued  map[ident.Project]uint64
-	users   map[string]int64      // It counts those of each piece, by its key.
-	layered map[Address]ident.Pos // It has the firstOwnLayer of each chunk that has any.
-	bases   map[chunk.Object][]Placement
+	mark     Mark
+	summary  Summary
+	named    map[ident.Ino]bool
+	projects map[ident.Project]bool // It has those whose top folders the snapshot has here.
+	tally    tally
+	queued   map[ident.Project]uint64
+	users    map[string]int64      // It counts those of each piece, by its key.
+	layered  map[Address]ident.Pos // It has the firstOwnLayer of each chunk that has any.
+	bases    map[chunk.Object][]Placement
 }
 
 // Extract passes to set the state of a shard that has just the tree of one snapshot, and returns what that needs in each
 // pack. The state has no snapshots, locks, write leases, answers or orphans. The snapshot must need nothing of the log.
 func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) (map[chunk.Object][]Placement, error) {
 	x := &extraction{
-		walk: walk, set: set, named: map[ident.Ino]bool{}, users: map[string]int64{},
+		walk: walk, set: set, named: map[ident.Ino]bool{}, projects: map[ident.Project]bool{}, users: map[string]int64{},
 		layered: map[Address]ident.Pos{}, bases: map[chunk.Object][]Placement{}, queued: map[ident.Project]uint64{},
 	}
 	x.each(markKey(number), markKey(number)+"\x00", decoded(x, func(_ string, m Mark) { x.mark = m }))
@@ -48,7 +49,7 @@ func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) 
 		return nil, ErrNoSnapshot
 	}
 	x.eachOf(classSummary, decoded(x, func(_ string, s Summary) {
-		x.summary = Summary{LastChange: s.LastChange, SalvagedAt: s.SalvagedAt, Level: s.Level, CountedBelow: allCounted}
+		x.summary = Summary{LastChange: s.LastChange, SalvagedAt: s.SalvagedAt, Level: s.Level, CountedBelow: allCounted, MetersAll: true}
 	}))
 	x.eachSeen(classInode, decoded(x, x.inode))
 	x.eachSeen(classEntry, x.keep)
@@ -121,7 +122,9 @@ func (x *extraction) need(name chunk.Name, at chunk.Location) {
 func (x *extraction) inode(key string, node inode) {
 	if node.Nlink > 0 {
 		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0
-		x.named[node.Ino] = true
+		if x.named[node.Ino] = true; node.Project.Top() == node.Ino {
+			x.projects[node.Project] = true
+		}
 		x.tally.add(&node)
 		x.put(key, &node)
 		if node.IsDir() && node.Project != 0 {
@@ -210,7 +213,7 @@ func (x *extraction) claim(key string, raw []byte) {
 }
 
 func (x *extraction) bank(key string, raw []byte) {
-	if key == bankKey(ident.Project(number(key, 0))) {
+	if id := ident.Project(number(key, 0)); key == bankKey(id) && x.projects[id] {
 		decoded(x, func(key string, b bank) { x.put(key, &bank{Limit: b.Limit, SalvagedAt: ^ident.Pos(0)}) })(key, raw)
 	}
 }

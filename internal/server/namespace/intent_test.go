@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -51,6 +52,30 @@ func TestIntentThatOnlyConfirmsANameOutlivesAChmod(t *testing.T) {
 	}
 	_, err := tree.do(fsop.Change{SetAttr: &fsop.SetAttr{Ino: dirs[1], Mode: new(uint32(0o700))}})
 	must(t, err)
+	finish()
+}
+
+func TestAnIntentOnARemovedFolderHoldsItsRepairBack(t *testing.T) {
+	tree := newTree(t)
+	dirs, _ := tree.linkedDirs()
+	folder, rmdir := dirs[1], fsop.Change{Remove: &fsop.Remove{Dir: ident.Root, Name: "b", IsDir: true}}
+	_, err := tree.do(fsop.Change{Remove: &fsop.Remove{Dir: folder, Name: "x"}})
+	must(t, err)
+	name := string(entryKey(ident.Root, "b"))
+	entry := tree.of(ident.Root).state[name]
+	_, err = tree.do(rmdir)
+	must(t, err)
+	tree.of(ident.Root).state[name] = entry // A salvage brings the name back.
+
+	finish := tree.begin(rmdir)
+	node, _, err := getInode(tree.of(folder).state, folder)
+	must(t, err)
+	_ = tree.of(folder).update(func(t *Txn) error {
+		return t.repairInode(&audit.InodeRepair{Ino: folder, Seen: node.Named, Parent: ident.Root})
+	})
+	if _, err := tree.do(fsop.Change{Create: &fsop.Create{Dir: folder, Name: "new", Mode: aFile}}); err == nil {
+		t.Fatal("a file was made in the folder, so the intent cannot be kept")
+	}
 	finish()
 }
 

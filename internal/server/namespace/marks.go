@@ -193,17 +193,30 @@ func (t *Txn) clearMarks(c clearing) (left clearing, _ error) {
 	return c, nil
 }
 
-// Unstored returns the position after which a snapshot may need the journal, or the outcome of a transaction.
-func (v View) Unstored() (after ident.Pos, _ error) {
-	after, err := v.OldestPatch()
-	if err != nil {
-		return 0, err
-	} else if after == 0 {
-		after = ^ident.Pos(0)
-	}
+// Unstored returns the numbers of the marks that need a lost record, or may need the outcome of a transaction.
+// dirty has the chunks of which any version, live or past, needs the journal, oldest first.
+func (v View) Unstored(marks []Mark, dirty []DirtyChunk, lost LostRecords) (map[ident.Epoch]bool, error) {
 	intents, _, err := v.Unfinished()
-	for _, intent := range intents {
-		after = min(after, intent.Vote.Prepared)
+	if err != nil {
+		return nil, err
 	}
-	return after, err
+	unstored := map[ident.Epoch]bool{}
+	for _, m := range marks {
+		needs := slices.ContainsFunc(intents, func(intent Intent) bool { return intent.Vote.Prepared < m.Pos })
+		for i := 0; !needs && i < len(dirty) && dirty[i].Since < m.Pos; i++ {
+			if needs, err = v.at(&m).needsLost(dirty[i].Address, lost); err != nil {
+				return nil, err
+			}
+		}
+		unstored[m.Number] = needs
+	}
+	return unstored, nil
+}
+
+func (s Snapshot) needsLost(at Address, lost LostRecords) (bool, error) {
+	if nameless, err := s.Unlinked(at.Ino); nameless || err != nil {
+		return false, err
+	}
+	r, err := s.RecipeWithout(at.Ino, at.Index, lost, false)
+	return err == nil && len(r.Undone) > 0, err
 }

@@ -31,8 +31,8 @@ func (e *OverAllowanceError) Error() string {
 
 func (a *account) held() project.Usage { return a.Used.Plus(a.Reserved) }
 
-func (a *account) hasRoomFor(more project.Usage) bool {
-	return !a.Metered || more.Within(a.Allowed.Beyond(a.held()))
+func (t *Txn) hasRoom(a *account, more project.Usage) bool {
+	return !a.Metered && !t.Summary.MetersAll || more.Within(a.Allowed.Beyond(a.held()))
 }
 
 // checkAllowance fails if what the record has added to a project is more than the shard was allowed. refused, if set, is
@@ -44,7 +44,7 @@ func (t *Txn) checkAllowance(refused *OverAllowanceError) error {
 	}
 	before := t.account(g.Project)
 	switch before.Used = before.Used.Minus(g.By); {
-	case before.hasRoomFor(g.By):
+	case t.hasRoom(&before, g.By):
 		return nil
 	case refused != nil && refused.More.Within(g.By):
 		return syscall.EDQUOT
@@ -78,7 +78,7 @@ func (t *Txn) countIntent(g growth, apply func(_, _ project.Usage) project.Usage
 // DrawFor returns what to ask of the bank so that a change has room, or nil if it has that already.
 func (t *Txn) DrawFor(short *OverAllowanceError) *project.Draw {
 	a := t.account(short.Project)
-	if a.hasRoomFor(short.More) {
+	if t.hasRoom(&a, short.More) {
 		return nil
 	}
 	return &project.Draw{Project: short.Project, Shard: t.shard, Held: a.held(), More: short.More, Serial: a.Serial}

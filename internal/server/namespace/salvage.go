@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
 
 // A salvage may find writes described whose bytes are lost. It undoes them, so that they take no older byte with them:
@@ -82,6 +84,27 @@ func (v View) Loss(ino ident.Ino, dirty []uint64, lost LostRecords, nameless boo
 		}
 	}
 	return loss, nil
+}
+
+// DropLostPast removes the past versions of some chunks that need a lost record. No snapshot that is kept has a name for those.
+func (t *Txn) DropLostPast(dirty []DirtyChunk, lost LostRecords) error {
+	for _, d := range dirty {
+		versions := map[string]chunkState{}
+		err := t.eachPastChunk(d.Address, d.Since, func(key string, c chunkState) bool {
+			versions[key] = c
+			return true
+		})
+		for _, key := range slices.Sorted(maps.Keys(versions)) {
+			r, failure := t.recipeOf(d.Ino, d.Index, new(versions[key]), 0, chunk.Size, lost)
+			if err = cmp.Or(err, failure); err == nil && len(r.Undone) > 0 {
+				err = t.dropPastAfter(parsePastKey(key), 0)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Recipe) unreadable() bool { return r.nameless || r.heldEnd() == 0 }
@@ -239,6 +262,44 @@ func (t *Txn) DropLocks() error {
 	return err
 }
 
+// RunningJobs returns the clones and removals that are not over.
+func (v View) RunningJobs() (running []treejob.Job, _ error) {
+	err := each(v.Map, key(classJob), key(classJob+1), func(_ string, job treejob.Job) bool {
+		if !job.Status.Over {
+			running = append(running, job)
+		}
+		return true
+	})
+	return running, err
+}
+
+// EndJobs makes every running job fail. A lost record may have called it off, or may have held some of its work.
+func (t *Txn) EndJobs() error {
+	running, err := t.RunningJobs()
+	for i := 0; err == nil && i < len(running); i++ {
+		err = t.EditJob(running[i].ID, func(job *treejob.Job) {
+			job.Status.Over, job.Status.Failure = true, "a salvage has ended the job: look at its path, and repeat the command if you still want it"
+		})
+	}
+	return err
+}
+
+// EndAllowances has the shard ask each bank before it lets a project grow. A lost record may have answered a recall.
+func (t *Txn) EndAllowances() error {
+	if t.Summary.MetersAll = level.Projects.Open(t.Level()); !t.Summary.HasAccounts {
+		return nil
+	}
+	var ids []ident.Project
+	err := t.Map.Scan(key(classAccount), key(classAccount+1), func(key string, _ []byte) bool {
+		ids = append(ids, ident.Project(number(key, 0)))
+		return true
+	})
+	for _, id := range ids {
+		t.editAccount(id, func(a *account) { a.Allowed = a.Allowed.Min(a.held()) })
+	}
+	return err
+}
+
 // checkUnsalvaged refuses to go on with a file that was being written at a salvage. Nobody knows which of the earlier writes
 // are lost, and later ones would make it look whole.
 func (t *Txn) checkUnsalvaged(req *Request) error {
@@ -288,12 +349,19 @@ func (v View) FilesInPacks(picked func(chunk.Object) bool) (inos []ident.Ino, _ 
 	if err != nil {
 		return nil, err
 	}
+	var layers []chunk.Name
 	err = each(v.Map, key(classLayer), key(classLayer+1), func(key string, l Layer) bool {
 		if picked(l.Location.Pack) {
-			inos = append(inos, ident.Ino(number(key, 0)))
+			layers = append(layers, nameIn(key).Layer())
 		}
 		return true
 	})
+	for i := 0; err == nil && i < len(layers); i++ {
+		var shared []byte // Its row has the layer's present location.
+		if shared, err = v.Map.Get(pieceKey(layers[i])); shared == nil {
+			inos = append(inos, layers[i].Ino)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

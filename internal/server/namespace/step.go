@@ -172,6 +172,9 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	switch {
 	case step.Add <= 0 && (errors.Is(err, syscall.ESTALE) || err == nil && node.Nlink == 0):
 		// The inode is gone for good. So the entry's step finds its name gone too, unless a salvage left that behind.
+		if err == nil { // An intent must keep a repair from reviving it, or the step could be refused when it is taken again.
+			t.outdate(fsop.AttrKey(ino))
+		}
 		return fsop.Attr{}, nil
 	case err != nil:
 	case step.Owner != nil && *step.Owner != node.UID:

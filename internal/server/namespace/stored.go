@@ -274,4 +274,6 @@ type Summary struct {
 	Claims int64
 	// Jobs counts the clones and removals that are running, or have lately ended.
 	Jobs int64
+	// MetersAll is set for good by a salvage or a restore, after which the shard may have missed a quota. All its accounts are then Metered.
+	MetersAll bool
 }

@@ -3,11 +3,10 @@
 package namespace
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization
@@ -462,8 +461,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -531,6 +530,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.PrivateMarks)
 	o = msgp.AppendInt64(o, z.Claims)
 	o = msgp.AppendInt64(o, z.Jobs)
+	o = msgp.AppendBool(o, z.MetersAll)
 	return
 }
 
@@ -763,6 +763,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MetersAll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MetersAll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -777,7 +785,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

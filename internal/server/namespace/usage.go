@@ -131,7 +131,7 @@ func (v View) describe(a *project.Account) error {
 	if err != nil {
 		return err
 	}
-	a.Exists, a.Limit = top.Nlink > 0, b.Limit
+	a.Exists, a.Limit = top.Nlink > 0 && top.Project == a.Project, b.Limit
 	a.Adopting, err = v.adopting(a.Project)
 	return err
 }

@@ -113,7 +113,7 @@ func sealAsAnEarlierRelease(t *testing.T, b bucket.Bucket, c *config.Config) {
 		return err
 	}))
 	frozen := store.Freeze()
-	frozen.Note = append([]byte{1}, watermark.At(base.Through, time.Now().Add(time.Hour)).Note(0)[1:17]...)
+	frozen.Note = append([]byte{1}, watermark.At(base.Through, time.Now().Add(time.Hour)).Note(0, 0)[1:17]...)
 	_, _, err := frozen.Write(t.Context())
 	check(t, err)
 }

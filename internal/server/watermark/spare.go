@@ -9,7 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
-// The spare is a ledger without marks, which takes a new life or list while the ledger itself cannot be read or written.
+// The spare is a ledger without marks, which takes each new life and setting, and a new list while the ledger cannot be read or written.
 // Like the ledger and unlike the history it has one name, so a backup that is copied over the bucket takes it back.
 
 // SpareKey returns the object of a cluster's spare.
@@ -22,6 +22,19 @@ func (l *Ledger) CatchUp(spare *Ledger) {
 		*l = *spare
 		l.Shards = marks
 	}
+}
+
+// TakeSettings takes what operators have set from a spare, and reports whether that is of the same life.
+func (l *Ledger) TakeSettings(spare *Ledger) bool {
+	if len(l.Lives) == 0 || !slices.Equal(l.Lives, spare.Lives) {
+		return false
+	}
+	l.Evicted, l.ACLs, l.Audit, l.Slowings, l.Snapshots = spare.Evicted, l.ACLs || spare.ACLs, spare.Audit, spare.Slowings, spare.Snapshots
+	return true
+}
+
+func (l *Ledger) hasSettings(c *config.Config) bool {
+	return slices.Equal(l.Evicted, c.Evicted) && l.ACLs == c.Policy.ACLs && l.Audit == c.Policy.Audit && l.Snapshots.HasSchedule(c.Snapshots.Schedule)
 }
 
 // has reports whether the ledger has the configuration's life, and its lists as of an epoch.

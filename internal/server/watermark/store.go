@@ -111,7 +111,7 @@ func (l *Ledger) copyFrom(c *config.Config) {
 	}
 	l.Epoch, l.Revoked, l.Evicted, l.Addrs, l.Lives, l.LivesSince = c.Epoch, c.Revoked, c.Evicted, nil, nil, c.LivesSince
 	l.Barred, l.Parked, l.Claims, l.LivesForgotten = c.Barred, c.Parked, c.Claims, c.LivesForgotten
-	l.ACLs, l.Audit = c.Policy.ACLs, c.Policy.Audit
+	l.ACLs, l.Audit, l.Slowings, l.Snapshots = c.Policy.ACLs, c.Policy.Audit, c.Policy.Slowings, c.Snapshots
 	for _, n := range c.Nodes {
 		if n.Addr != "" {
 			l.Addrs = append(l.Addrs, n.Addr)
@@ -138,7 +138,12 @@ func CopyAccess(ctx context.Context, b bucket.Bucket, c *config.Config) error {
 	copies.Go(func() error {
 		brief, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		if _, err := viaLedger(brief, b, c, c.Epoch); err == nil {
+		spareKnows := make(chan bool, 1)
+		go func() {
+			spare, _, err := fetch(brief, b, SpareKey(c.Cluster))
+			spareKnows <- err != nil || spare.hasSettings(c) // One that cannot be read must not fail the command.
+		}()
+		if _, err := viaLedger(brief, b, c, c.Epoch); <-spareKnows && err == nil {
 			return nil
 		}
 		return viaSpare(ctx, b, c, c.Epoch, func() (ident.Epoch, error) { return viaLedger(ctx, b, c, c.Epoch) })

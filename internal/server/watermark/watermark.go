@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -21,7 +22,8 @@ const (
 	// marksKept covers a quarter of an hour without a flush. Beyond that, a series is thinned.
 	marksKept = 300
 
-	noteVersion = 2
+	// Version 3 is laid out as version 2 is. It keeps out the salvages of earlier releases, which would drop what they do not know.
+	noteVersion = 3
 	noteSize    = 1 + 8 + 8 + 8
 	// Version 1 names no life.
 	firstNoteSize = 1 + 8 + 8
@@ -50,8 +52,11 @@ func (m Mark) Time() time.Time {
 }
 
 // Note returns the form in which a checkpoint's seal holds the checkpoint's own mark, and the life that stored it.
-func (m Mark) Note(life ident.CacheID) []byte {
-	note := []byte{noteVersion}
+func (m Mark) Note(life ident.CacheID, at level.Level) []byte {
+	note := []byte{2}
+	if level.GuardedSeals.Open(at) {
+		note[0] = noteVersion
+	}
 	for _, word := range []uint64{uint64(m.Pos), uint64(m.At), uint64(life)} {
 		note = binary.LittleEndian.AppendUint64(note, word)
 	}
@@ -61,7 +66,7 @@ func (m Mark) Note(life ident.CacheID) []byte {
 // ParseNote undoes Mark.Note. The life is zero before format 3.
 func ParseNote(note []byte) (_ Mark, life ident.CacheID, _ error) {
 	switch {
-	case len(note) == noteSize && note[0] == noteVersion:
+	case len(note) == noteSize && (note[0] == 2 || note[0] == noteVersion):
 		life = ident.CacheID(binary.LittleEndian.Uint64(note[firstNoteSize:]))
 	case len(note) != firstNoteSize || note[0] != 1:
 		return Mark{}, 0, fmt.Errorf("its checkpoint has a note that is of no format version up to %d", noteVersion)
@@ -191,6 +196,8 @@ type Ledger struct {
 	// These are from the configuration too.
 	Claims      []config.Claim
 	ACLs, Audit bool
+	Slowings    []config.Slowing
+	Snapshots   config.Snapshots
 }
 
 // Series returns a shard's series, which is empty if the ledger has none.

@@ -90,8 +90,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ledger) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
 		o, err = z.Shards[za0001].MarshalMsg(o)
@@ -167,6 +167,19 @@ func (z *Ledger) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.ACLs)
 	o = msgp.AppendBool(o, z.Audit)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Slowings)))
+	for za0009 := range z.Slowings {
+		o, err = z.Slowings[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slowings", za0009)
+			return
+		}
+	}
+	o, err = z.Snapshots.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshots")
+		return
+	}
 	return
 }
 
@@ -435,6 +448,39 @@ func (z *Ledger) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slowings")
+			return
+		}
+		if zb0010 > z641b0377limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Slowings) >= int(zb0010) {
+			z.Slowings = (z.Slowings)[:zb0010]
+		} else {
+			z.Slowings = make([]config.Slowing, zb0010)
+		}
+		for za0009 := range z.Slowings {
+			bts, err = z.Slowings[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slowings", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Snapshots.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshots")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -449,7 +495,7 @@ func (z *Ledger) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ledger) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
@@ -477,7 +523,11 @@ func (z *Ledger) Msgsize() (s int) {
 	for za0008 := range z.Claims {
 		s += z.Claims[za0008].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0009 := range z.Slowings {
+		s += z.Slowings[za0009].Msgsize()
+	}
+	s += z.Snapshots.Msgsize()
 	return
 }
 

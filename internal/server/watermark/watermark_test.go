@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -163,4 +164,14 @@ func TestAccessThatThePlannerHasCopiedCostsTheTimeOfOneRequest(t *testing.T) {
 			t.Errorf("it gave %v after %v", err, time.Since(began))
 		}
 	})
+}
+
+// Releases up to 0.4.0 read versions 1 and 2, and their salvages leave a shard with any other alone.
+func TestOnlyTheSealsOfAFinalizedTreeKeepEarlierReleasesOut(t *testing.T) {
+	for _, at := range []level.Level{0, level.Previous, level.Current} {
+		note := Mark{Pos: 1, At: 2}.Note(3, at)
+		if mark, life, err := ParseNote(note); err != nil || mark != (Mark{1, 2}) || life != 3 || note[0] > 2 != (at > level.Previous) {
+			t.Errorf("at level %v the note is %x: %v", at, note, err)
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -121,7 +122,7 @@ func (p *planter) apply(pos ident.Pos, create *fsop.Create) error {
 
 func (p *planter) checkpoint(ctx context.Context) error {
 	frozen := p.store.Freeze()
-	frozen.Note = watermark.At(p.base.Through, time.Now()).Note(p.life)
+	frozen.Note = watermark.At(p.base.Through, time.Now()).Note(p.life, level.Oldest)
 	manifest, obsolete, err := frozen.Write(ctx)
 	if err != nil {
 		return err

@@ -154,7 +154,10 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (_ Outcome, err erro
 	if flaws := r.DamageFound(); flaws > 0 {
 		return r.outcome, fmt.Errorf("no disk was damaged, and nodes have found %d flaws in their journals", flaws)
 	}
-	return r.outcome, r.checkStrays()
+	if err := r.checkStrays(); err != nil {
+		return r.outcome, err
+	}
+	return r.outcome, r.aftermath()
 }
 
 func (r *run) note(format string, args ...any) { r.log.Info("== " + fmt.Sprintf(format, args...)) }
@@ -479,6 +482,9 @@ func (r *run) apply(plan *salvage.Plan, interrupted bool, j *judgement) error {
 		defer cancel()
 	}
 	err := plan.Apply(ctx)
+	if r.album != nil {
+		r.album.givenUp = append(r.album.givenUp, plan.SnapshotsGivenUp()...)
+	}
 	// One that fails may have finished all the same, and the operator then has only what it has shown.
 	for _, s := range plan.Shards {
 		if s.Obstacle != nil {

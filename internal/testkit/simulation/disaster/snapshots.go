@@ -24,6 +24,7 @@ type album struct {
 	dice     *rand.Rand
 	taken    int
 	pictures []picture
+	givenUp  []string // as the salvages have reported
 }
 
 type picture struct {
@@ -96,6 +97,8 @@ func (a *album) judge(fresh *fsclient.Client) error {
 		}
 		if kept == nil {
 			return true
+		} else if harmed && !slices.Contains(a.givenUp, kept.Name) {
+			failures = append(failures, fmt.Errorf("no salvage has named snapshot %d, which is incomplete", p.number))
 		}
 		for _, ino := range slices.Sorted(maps.Keys(p.inodes)) {
 			text, _, err := describe(a.ctx, fresh, p.number, ino)
