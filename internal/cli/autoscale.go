@@ -82,7 +82,7 @@ must run them with "shoal node run --spot". Otherwise it is "false".`,
 			defer cluster.Client.Close()
 			machines.Start, machines.Stop, machines.Log = shellHook(start, false, machines.Spot), shellHook(stop, true, machines.Spot), o.Log
 			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
-			machines.Claim, machines.Release = cluster.Claim, cluster.Release
+			machines.Claim, machines.Release, machines.Patience = cluster.Claim, cluster.Release, o.Every
 			if machines.Place, err = hookPlace(); err != nil {
 				return err
 			}
@@ -125,8 +125,12 @@ type localFleet struct {
 
 func (f *localFleet) Size(status *admin.Status) int { return len(status.Nodes) }
 
+func (*localFleet) Wait() {}
+
 func (f *localFleet) Resize(ctx context.Context, _ *admin.Status, size int) (err error) {
 	if size != f.reached {
+		ctx, cancel := context.WithTimeout(ctx, autoscale.ResizeTimeout)
+		defer cancel()
 		f.reached = 0
 		if err = f.ScaleWithSpot(ctx, size, cmp.Or(f.firstSpot, size)); err == nil {
 			f.reached = size

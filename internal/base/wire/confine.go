@@ -55,8 +55,11 @@ func (s *Server) checkLimits(method *service, from creds.Identity) *Error {
 	return s.checkExpiry(from)
 }
 
-func (s *Server) checkExpiry(from creds.Identity) *Error {
-	if from.Expires == 0 || s.clock.Wall().Unix() < from.Expires {
+func (s *Server) checkExpiry(from creds.Identity) *Error { return CheckExpiry(from, s.clock.Wall()) }
+
+// CheckExpiry returns what a node says to a credential that has expired, or nil.
+func CheckExpiry(from creds.Identity, now time.Time) *Error {
+	if from.Expires == 0 || now.Unix() < from.Expires {
 		return nil
 	}
 	return Errorf(Denied, "credential %q expired at %s: ask for a new one", from.Name, time.Unix(from.Expires, 0).UTC().Format(time.RFC3339))

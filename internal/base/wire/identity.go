@@ -27,6 +27,14 @@ func (c *Client) ID() ident.Client { return clientID(c.identity.Serial, c.token)
 // Serial returns that of the client's credential.
 func (c *Client) Serial() uint64 { return c.identity.Serial }
 
+// CheckExpiry fails as a node would once the client's credential has expired.
+func (c *Client) CheckExpiry() error {
+	if refusal := CheckExpiry(c.identity, c.clock.Wall()); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
 // Root returns the folder that the client's credential has as its root.
 func (c *Client) Root() ident.Ino { return c.identity.Root() }
 

@@ -108,5 +108,5 @@ func (c *Cluster) checkUnrevoked(current *config.Config) error {
 	if slices.Contains(current.Revoked, c.Client.Serial()) {
 		return errRevoked
 	}
-	return nil
+	return c.Client.CheckExpiry()
 }

@@ -123,6 +123,21 @@ func TestARevokedAdminCommandsNothingThroughTheBucket(t *testing.T) {
 	})
 }
 
+func TestAnExpiredAdminCommandsNothingThroughTheBucket(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 9}, func(s *site) {
+		credential, err := s.Issue(creds.Identity{Name: "temp", Role: creds.Admin, Expires: time.Now().Add(time.Minute).Unix()})
+		s.ok(err)
+		client := wire.NewClient(wire.ClientOptions{Network: s.Net.Host("temp"), Credential: credential, Clock: clock.Virtual{}})
+		defer client.Close()
+		time.Sleep(2 * time.Minute)
+		expired := &admin.Cluster{Client: client, Bucket: s.Bucket}
+		_, looking := expired.Status(s.ctx)
+		if asking := expired.Expect(s.ctx, "n3"); !wire.Is(looking, wire.Denied) || !wire.Is(asking, wire.Denied) {
+			s.Errorf("a status gives %v, and a change %v", looking, asking)
+		}
+	})
+}
+
 func TestANodeWithARevokedCredentialPushesOutNoNamesake(t *testing.T) {
 	atSite(t, simcluster.Options{Seed: 8, Shards: 1}, func(s *site) {
 		old, err := s.Issue(creds.Identity{Name: "node", Role: creds.Node})

@@ -3,13 +3,11 @@ package autoscale
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -17,12 +15,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
-const (
-	// failurePause spaces out the repeats of a hook that fails.
-	failurePause = 30 * time.Second
-	hookTimeout  = 5 * time.Minute
-	claimTimeout = 25 * time.Second
-)
+// failurePause spaces out the repeats of a hook that fails.
+const failurePause = 30 * time.Second
 
 // ErrUnfinished is a Hook's error if what it has begun may still take effect.
 var ErrUnfinished = errors.New("it has not finished")
@@ -48,8 +42,11 @@ type Machines struct {
 	Place string
 	// JoinTimeout is how long a node may be starting or down before Start is called for it again.
 	JoinTimeout time.Duration
-	Log         *slog.Logger
+	// Patience, unless zero, is how long Resize waits for its scripts and drains. A slower one goes on beside later rounds.
+	Patience time.Duration
+	Log      *slog.Logger
 
+	actions  []*action
 	startDue map[int]time.Time // for each wanted number whose node is not up
 	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
 	// unstopped has the numbers whose drain no Stop has followed with success. Their machines may be up without a node.
@@ -131,7 +128,11 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		m.unstopped[number] = wanted
 		return wanted
 	})
-	return errors.Join(m.startMissing(ctx, nodes, status.Drained, size), m.stopSurplus(ctx, m.surplus(status, size)))
+	m.planStarts(nodes, status.Drained, size)
+	m.begin(ctx, dueNow(m.startDue), m.start)
+	m.begin(ctx, dueNow(m.stopDue), m.drainAndStop) // These go apart, so that one slow drain does not keep them running.
+	m.begin(ctx, m.surplus(status, size), m.drainAndStop)
+	return m.collect()
 }
 
 // noteClaims dooms the names of this place. Those of any other are left alone, since nothing here can tell when they are safe.
@@ -151,13 +152,14 @@ func (m *Machines) noteClaims(claimed map[ident.NodeName]string) {
 	m.foreign = foreign
 }
 
-func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeStatus, drained []ident.NodeName, size int) error {
+func (m *Machines) planStarts(nodes map[int]admin.NodeStatus, drained []ident.NodeName, size int) {
 	var withheld []ident.NodeName
 	maps.DeleteFunc(m.startDue, func(number int, _ time.Time) bool { return number >= size })
 	for number := range size {
 		n, known := nodes[number]
 		_, awaited := m.startDue[number]
 		switch {
+		case m.isBusy(number):
 		case slices.Contains(drained, m.name(number)):
 			delete(m.startDue, number)
 			withheld = append(withheld, m.name(number))
@@ -186,16 +188,6 @@ func (m *Machines) startMissing(ctx context.Context, nodes map[int]admin.NodeSta
 		m.Log.Warn("an operator has drained nodes that are wanted, so they are not started until `shoal node drain --undo`", "nodes", withheld)
 	}
 	m.withheld = withheld
-	if due := dueNow(m.startDue); len(due) > 0 && m.Expect != nil {
-		if err := m.Expect(ctx, m.names(due)...); err != nil {
-			return fmt.Errorf("announcing the nodes to be started: %w", err)
-		}
-	}
-	started, err := m.runDue(ctx, "start", m.Start, m.startDue)
-	for _, number := range started {
-		m.startDue[number] = time.Now().Add(m.JoinTimeout)
-	}
-	return err
 }
 
 // surplus returns the numbers from size on that may leave. No drain begins in a cluster that is not healthy, and none takes
@@ -230,93 +222,6 @@ func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 	return numbers
 }
 
-// stopSurplus first stops the machines that are left over from earlier rounds, so that one slow drain does not keep them running.
-func (m *Machines) stopSurplus(ctx context.Context, surplus []int) error {
-	err := m.drainAndStop(ctx, dueNow(m.stopDue))
-	if len(surplus) > 0 {
-		m.Log.Info("draining", "nodes", m.names(surplus))
-	}
-	return errors.Join(err, m.drainAndStop(ctx, surplus))
-}
-
-// drainAndStop drains even those that have left already, since an operator may have asked them back.
-func (m *Machines) drainAndStop(ctx context.Context, numbers []int) error {
-	if len(numbers) == 0 {
-		return nil
-	}
-	due := map[int]time.Time{}
-	for _, number := range numbers {
-		due[number] = time.Now()
-	}
-	defer func() { maps.Copy(m.stopDue, due) }()
-	if err := m.Drain(ctx, m.names(numbers)...); err != nil {
-		return fmt.Errorf("drain: %w", err)
-	}
-	// This goes on after ctx has ended, since no later run would know of these machines.
-	ctx = context.WithoutCancel(ctx)
-	if err := m.tell(ctx, m.Claim, m.names(numbers)); err != nil {
-		return fmt.Errorf("announcing the nodes to be stopped: %w", err)
-	}
-	var mu sync.Mutex
-	stopped, err := m.runDue(ctx, "stop", func(ctx context.Context, name ident.NodeName, zone ident.Zone) error {
-		err := m.Stop(ctx, name, zone)
-		mu.Lock()
-		defer mu.Unlock()
-		m.doomed = slices.DeleteFunc(m.doomed, func(other ident.NodeName) bool { return other == name })
-		if err != nil && (ctx.Err() != nil || errors.Is(err, ErrUnfinished)) {
-			m.doomed = append(m.doomed, name)
-			return fmt.Errorf("%w; the node is not started until a repeat has finished, or until `shoal node drain --undo %s`", err, name)
-		}
-		return err
-	}, due)
-	finished := slices.DeleteFunc(m.names(numbers), func(name ident.NodeName) bool { return slices.Contains(m.doomed, name) })
-	if failure := m.tell(ctx, m.Release, finished); failure != nil {
-		return errors.Join(err, fmt.Errorf("announcing that --stop has finished: %w", failure))
-	}
-	for _, number := range stopped {
-		delete(due, number)
-		delete(m.stopDue, number)
-		delete(m.unstopped, number)
-	}
-	return err
-}
-
-func (m *Machines) tell(ctx context.Context, request func(context.Context, string, ...ident.NodeName) error, names []ident.NodeName) error {
-	if request == nil || len(names) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
-	return request(ctx, m.Place, names...)
-}
-
 func dueNow(due map[int]time.Time) []int {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(due)), func(number int) bool { return time.Now().Before(due[number]) })
-}
-
-// runDue runs a hook for all that are due at once, and returns those for which it succeeded. The others are put off.
-func (m *Machines) runDue(ctx context.Context, verb string, hook Hook, due map[int]time.Time) (done []int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
-	defer cancel()
-	numbers := dueNow(due)
-	failures := make([]error, len(numbers))
-	var hooks sync.WaitGroup
-	for i, number := range numbers {
-		name, zone := m.name(number), m.Zones[number%len(m.Zones)]
-		m.Log.Info("running --"+verb, "node", name, "zone", zone)
-		hooks.Go(func() {
-			if err := hook(ctx, name, zone); err != nil {
-				failures[i] = fmt.Errorf("--%s for %s: %w", verb, name, err)
-			}
-		})
-	}
-	hooks.Wait()
-	for i, number := range numbers {
-		if failures[i] == nil {
-			done = append(done, number)
-		} else {
-			due[number] = time.Now().Add(failurePause)
-		}
-	}
-	return done, errors.Join(failures...)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
-// resizeTimeout ends one attempt, so that a drain which cannot finish does not keep the cluster from growing.
-const resizeTimeout = 5 * time.Minute
+// ResizeTimeout ends one attempt, so that a drain which cannot finish does not keep the cluster from growing.
+const ResizeTimeout = 5 * time.Minute
 
 // Fleet is the machines that run the nodes.
 type Fleet interface {
@@ -19,6 +19,8 @@ type Fleet interface {
 	Size(*admin.Status) int
 	// Resize works towards that many nodes. It is called at every round, also with the size that it has reached.
 	Resize(ctx context.Context, status *admin.Status, size int) error
+	// Wait returns once all that Resize has begun is over.
+	Wait()
 }
 
 // Options configures Run.
@@ -36,6 +38,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	defer o.Fleet.Wait()
 	size := o.Fleet.Size(status)
 	decider := NewDecider(o.Policy, size)
 	o.Log.Info("following the cluster", "cluster", status.Cluster, "nodes", size)
@@ -47,9 +50,7 @@ func Run(ctx context.Context, o Options) error {
 				o.Log.Info("resizing", "from", size, "to", next, "load", status.Load)
 				size = next
 			}
-			attempt, cancel := context.WithTimeout(ctx, resizeTimeout)
-			err = o.Fleet.Resize(attempt, status, size)
-			cancel()
+			err = o.Fleet.Resize(ctx, status, size)
 		}
 		if err != nil && ctx.Err() == nil {
 			o.Log.Warn("will try again", "error", err)

@@ -209,7 +209,7 @@ func ask[Req, Resp any](ctx context.Context, c *checker, method wire.Method[Req,
 }
 
 func (c *checker) checkJournals(ctx context.Context) error {
-	nodes := c.Router.Table().Nodes
+	nodes := slices.DeleteFunc(slices.Clone(c.Router.Table().Nodes), func(n route.Node) bool { return n.Spot }) // Those have no records.
 	return c.each(ctx, "journals", len(nodes), func(ctx context.Context, i int) (func(), error) {
 		report, _, err := audit.Journal.Call(ctx, c.Client, nodes[i].Addr, &wire.Empty{})
 		if err != nil && (ctx.Err() != nil || wire.Is(err, wire.Denied)) {
