@@ -8,6 +8,9 @@ var (
 	// GuardedSeals lets a checkpoint's seal have a note that the salvages of earlier releases refuse.
 	GuardedSeals = Gate{Current, "seals that keep older salvages out"}
 
+	// GuardedJobs lets a removal mark the folders that it empties, and a clone ask what has arrived in a folder.
+	GuardedJobs = Gate{Current, "guarding clones and removals against renames"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 )

@@ -14,6 +14,17 @@ func (c *Client) AskJob(ctx context.Context, req *treejob.Request) (*treejob.Sta
 	return route.Call(ctx, c.router, c.wire, treejob.Ask, req.Target.Dir.Shard(), req)
 }
 
+// Condemn is treejob.Condemn.
+func (c *Client) Condemn(ctx context.Context, req *treejob.CondemnRequest) error {
+	_, err := call(ctx, c, treejob.Condemn, req.Folder.Shard(), req)
+	return err
+}
+
+// Arrivals is treejob.Arrivals.
+func (c *Client) Arrivals(ctx context.Context, req *treejob.ArrivalsRequest) (*treejob.ArrivalsReply, error) {
+	return call(ctx, c, treejob.Arrivals, req.Folder.Shard(), req)
+}
+
 type principalKey struct{}
 
 // ActFor turns a node's background client into the runner of a job, whose changes must use the context that it returns. The

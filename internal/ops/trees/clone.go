@@ -23,6 +23,7 @@ type cloning struct {
 	snapshot ident.Epoch // It is that of the source, or zero.
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
+	ledger
 }
 
 type firstLink struct {
@@ -80,6 +81,31 @@ func (j *Job) findTarget(ctx context.Context, path string) (at place, _ error) {
 	return at, err
 }
 
+// copyAll clones the source to a new name. A folder gets its attributes last, since it may have to be changed until then.
+func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name string) (err error) {
+	catchesUp := c.snapshot == 0 && c.guarded
+	if _, err = c.open(ctx, c.source, source, 0); err == nil && catchesUp {
+		err = c.checkIntact(ctx, source)
+	}
+	if unlessGone(err) != nil {
+		return source.fail("clone", err)
+	}
+	if err = c.copy(ctx, source, dir, name); len(c.met) == 0 {
+		return err
+	} else if err == nil && catchesUp {
+		err = c.catchUp(ctx)
+	}
+	if err = cmp.Or(c.checkStayed(ctx, source), err); err != nil {
+		return err
+	}
+	return inParallel(ctx, c.met, func(ctx context.Context, f *folder) error {
+		if !f.isKept() {
+			return nil
+		}
+		return place{path: f.path}.fail("clone", c.copyAttrs(ctx, &f.from, f.made))
+	})
+}
+
 // copy clones whatever is at a place to a new name.
 func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name string) error {
 	defer c.Done.Add(1)
@@ -87,14 +113,17 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 	switch {
 	case err != nil:
 	case inode.IsDir():
-		err = c.copyFolder(ctx, from.path, inode, dir, name)
-		err = cmp.Or(c.checkStayed(ctx, from), err)
+		if err = c.copyFolder(ctx, from, inode, dir, name); !c.guarded {
+			err = cmp.Or(c.checkStayed(ctx, from), err)
+		}
 	case inode.Nlink > 1:
 		err = c.copyOrLink(ctx, inode, dir, name)
 	default:
 		_, err = c.copyFile(ctx, inode, dir, name)
 	}
-	if c.snapshot == 0 && from.dir != nil && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
+	if err == nil {
+		c.noteCopied(from.Ino, dir, name)
+	} else if c.snapshot == 0 && from.dir != nil && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
 		if now, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) || again == nil && now.Nlink == 0 {
 			err = c.copySuccessor(ctx, from, dir, name)
 		}
@@ -120,12 +149,18 @@ func (c *cloning) checkStayed(ctx context.Context, folder place) error {
 	}
 	found, err := c.source.Lookup(ctx, folder.dir.Ino, folder.Name)
 	if unlessGone(err) == nil && found.Ino != folder.Ino {
-		return fmt.Errorf("%q was moved or removed meanwhile, so nothing was cloned: try again, or clone from a snapshot", folder.path)
+		return errLeft(folder.path)
 	}
 	return err
 }
 
-func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode, dir ident.Ino, name string) error {
+func errLeft(path string) error {
+	return fmt.Errorf("%q was moved or removed meanwhile, so nothing was cloned: try again, or clone from a snapshot", path)
+}
+
+func isPrivate(name string) bool { return strings.HasPrefix(name, fsop.PrivatePrefix) }
+
+func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, dir ident.Ino, name string) error {
 	if !c.user.May(&from.Attr, unix.R_OK|unix.X_OK) {
 		return syscall.EACCES
 	}
@@ -134,16 +169,21 @@ func (c *cloning) copyFolder(ctx context.Context, path string, from *fsop.Inode,
 	if err != nil {
 		return err
 	}
-	err = c.each(ctx, c.source, path, &from.Attr, func(ctx context.Context, at place) error {
-		if strings.HasPrefix(at.Name, fsop.PrivatePrefix) { // That may be this job's own work.
+	f := &folder{path: at.path, from: from.Attr, made: made, in: from.Parent, name: name}
+	if at.dir != nil {
+		f.in = at.dir.Ino
+	}
+	c.addFolder(f, dir)
+	err = c.each(ctx, c.source, f.path, &f.from, func(ctx context.Context, at place) error {
+		if isPrivate(at.Name) { // That may be this job's own work.
 			return nil
 		}
 		return c.copy(ctx, at, made.Ino, at.Name)
 	})
-	if err != nil {
-		return err
+	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
+		return nil // It has been purged, which the later check of its place will find.
 	}
-	return c.copyAttrs(ctx, &from.Attr, made)
+	return err
 }
 
 func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (err error) {
@@ -154,8 +194,9 @@ func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.In
 		first.ino, err = c.copyFile(ctx, from, dir, name)
 	} else if <-first.made; first.ino == 0 {
 		_, err = c.copyFile(ctx, from, dir, name)
-	} else {
-		_, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino})
+	} else if _, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino}); c.walked && unlessGone(err) == nil && err != nil {
+		c.links.CompareAndDelete(from.Ino, first) // The first copy has been dropped.
+		return c.copyOrLink(ctx, from, dir, name)
 	}
 	return err
 }

@@ -80,28 +80,39 @@ func (j order) follow(ctx context.Context, snapshot ident.Epoch) error {
 		return syscall.EROFS
 	}
 	spec := treejob.Spec{ID: ident.NewRandom().Uint64(), User: j.user, Target: j.target.ordered(), Source: j.source.ordered(), Snapshot: snapshot}
-	for req := (treejob.Request{Spec: spec}); ; req.Follow = true {
+	for req := (treejob.Request{Spec: spec, WillConfirm: spec.IsRemoval()}); ; req.Follow = true {
 		status, err := j.client.AskJob(ctx, new(req))
 		if err != nil && ctx.Err() != nil {
 			return j.withdraw(ctx, req)
 		} else if err != nil {
 			return err
 		} else if req.ID = status.ID; status.Over {
-			return j.outcome(status)
+			return j.outcome(ctx, req, status)
 		}
 		j.Done.Store(status.Done)
 		j.Total.Store(status.Total)
 	}
 }
 
-func (j order) outcome(over *treejob.Status) error {
+// outcome says how a job has ended, and tells the cluster that this is known.
+func (j order) outcome(ctx context.Context, req treejob.Request, over *treejob.Status) (err error) {
+	if req.WillConfirm {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
+		defer cancel()
+		req.ID, req.Follow, req.Withdraw, req.Confirm = over.ID, true, false, true
+		_, _ = j.client.AskJob(ctx, &req) // Without it, the next removal of this name is refused once.
+	}
 	if over.Failure != "" {
 		escaped := func(path string) string { return event.Text(path).String() }
-		return errors.New(strings.NewReplacer(treejob.TargetPath, escaped(j.target.path), treejob.SourcePath, escaped(j.source.path),
+		err = errors.New(strings.NewReplacer(treejob.TargetPath, escaped(j.target.path), treejob.SourcePath, escaped(j.source.path),
 			treejob.FolderPath, escaped(strings.TrimSuffix(j.target.path, "/"+j.target.Name))).Replace(over.Failure))
 	}
+	if j.target.Ino != 0 && over.Target != 0 && j.target.Ino != over.Target {
+		return errors.Join(fmt.Errorf("an earlier removal of %q is over. What has that name now is something else, and was left alone: "+
+			"run the command again only if you mean to remove that too", j.target.path), err)
+	}
 	j.Done.Store(max(over.Done, over.Total))
-	return nil
+	return err
 }
 
 func (j order) withdraw(ended context.Context, req treejob.Request) error {
@@ -114,7 +125,7 @@ func (j order) withdraw(ended context.Context, req treejob.Request) error {
 	case status.Withdrawn:
 		return fmt.Errorf("%w, so %q stays as it was", context.Cause(ended), j.target.path)
 	case status.Over:
-		return j.outcome(status)
+		return j.outcome(ctx, req, status)
 	}
 	return fmt.Errorf("%w, but too late: the cluster finishes the job by itself", context.Cause(ended))
 }

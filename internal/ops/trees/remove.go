@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
 
 // mostEmptyings is how often a folder is emptied in which some program goes on making files.
@@ -56,11 +57,22 @@ func (j *Job) remove(ctx context.Context, at place) error {
 	return at.fail("remove", unlessGone(err))
 }
 
-// empty removes all that is in a folder. If that is read-only, its owner first gives itself the right to write.
+// condemn keeps a folder in its parent until the job is over. It fails with ESTALE if the folder has left already.
+func (j *Job) condemn(ctx context.Context, folder place) error {
+	if !j.guarded || folder.Type != syscall.S_IFDIR {
+		return nil
+	}
+	return j.client.Condemn(ctx, &treejob.CondemnRequest{Folder: folder.Ino, Parent: folder.dir.Ino, By: j.ref})
+}
+
+// empty removes all that is in a folder. If its mode is in the way, its owner first changes that.
 func (j *Job) empty(ctx context.Context, folder place) (err error) {
+	if err := j.condemn(ctx, folder); err != nil {
+		return err
+	}
 	folder.Inode, err = j.open(ctx, j.live, folder, 0)
-	if err == nil && j.user.Owns(&folder.Inode.Attr) && !folder.Inode.IsImmutable() && !j.user.May(&folder.Inode.Attr, unix.W_OK) {
-		_, err = j.client.SetAttr(ctx, j.user, fsop.SetAttr{Ino: folder.Ino, Mode: new(folder.Inode.Mode | syscall.S_IWUSR)})
+	if err == nil && j.user.Owns(&folder.Inode.Attr) && !folder.Inode.IsImmutable() && !j.user.May(&folder.Inode.Attr, unix.R_OK|unix.W_OK|unix.X_OK) {
+		folder.Inode.Attr, err = j.client.SetAttr(ctx, j.user, fsop.SetAttr{Ino: folder.Ino, Mode: new(folder.Inode.Mode | syscall.S_IRWXU)})
 	}
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -43,7 +44,7 @@ func NewRunner(o node.Options, addr string) treejob.Runner {
 		defer client.Close()
 		ctx = client.ActFor(ctx, &fsop.Principal{Actor: run.By, Project: run.Project})
 		j := NewJob(client, run.User)
-		j.project = run.Project
+		j.project, j.ref, j.guarded = run.Project, treejob.Ref{Dir: run.Target.Dir, ID: run.ID}, level.GuardedJobs.Open(client.Level())
 		run.Progress(func() (done, total int64) { return j.Done.Load(), j.Total.Load() })
 		return (&running{Job: j, run: run, attempt: o.Random.Uint64()}).finish(ctx)
 	}
@@ -63,7 +64,7 @@ func (r *running) finish(ctx context.Context) (err error) {
 	}
 	switch {
 	case r.run.Status.Withdrawn:
-		return cmp.Or(r.tidy(ctx), errors.New("the job was called off"))
+		return errors.Join(errors.New("the job was called off"), r.tidy(ctx))
 	case r.run.IsRemoval():
 		return r.removeTree(ctx)
 	}
@@ -73,7 +74,12 @@ func (r *running) finish(ctx context.Context) (err error) {
 	if err == nil {
 		err = r.target.fail("make", r.makeSwitch(ctx, r.run.Switch.Private, r.target.Name))
 	}
-	return cmp.Or(err, r.tidy(ctx))
+	if left := r.tidy(ctx); err != nil {
+		return errors.Join(err, left)
+	} else if left != nil {
+		return fmt.Errorf("the clone is made, but %w", left)
+	}
+	return nil
 }
 
 // enter checks the folder of a place that the caller has named.
@@ -91,11 +97,14 @@ func (r *running) buildClone(ctx context.Context) error {
 	c := &cloning{Job: r.Job, source: r.client.Bulk(r.run.Snapshot), snapshot: r.run.Snapshot}
 	source := place{path: treejob.SourcePath, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: r.run.Source.Ino}}}
 	err := r.tidy(ctx)
+	if errors.Is(err, errUntidy) { // The end of the run tries again.
+		err = nil
+	}
 	if err == nil && r.run.Source.Dir != 0 {
 		source, err = r.enter(ctx, c.source, r.run.Source, treejob.SourcePath)
 	}
 	if err == nil {
-		err = c.copy(ctx, source, r.target.dir.Ino, r.privateName())
+		err = c.copyAll(ctx, source, r.target.dir.Ino, r.privateName())
 	}
 	if err != nil {
 		return err
@@ -123,21 +132,34 @@ func (r *running) removeTree(ctx context.Context) error {
 			return fmt.Errorf("nothing of %q was removed: %w", r.target.path, err)
 		}
 	}
-	err := r.makeSwitch(ctx, r.target.Name, r.run.Switch.Private)
-	if err != nil {
-		if top, failure := r.live.Stat(ctx, r.target.Ino); errors.Is(failure, syscall.ESTALE) || failure == nil && top.Nlink == 0 {
-			return nil // An earlier runner has finished.
+	err := r.target.fail("remove", r.makeSwitch(ctx, r.target.Name, r.run.Switch.Private))
+	if err == nil {
+		if err = r.removeHidden(ctx, r.run.Switch.Private, r.target.Ino); err != nil {
+			err = fmt.Errorf("%w; the rest is at %q", err, treejob.FolderPath+"/"+r.run.Switch.Private)
 		}
-		return r.target.fail("remove", err)
 	}
-	aside, err := r.beside(ctx, r.run.Switch.Private)
-	if err == nil && aside.Ino != 0 {
-		err = r.remove(ctx, aside)
+	switch top, failure := r.live.Stat(ctx, r.target.Ino); {
+	case errors.Is(failure, syscall.ESTALE), failure == nil && top.Nlink == 0: // An earlier runner may have finished.
+		return nil
+	case err == nil && failure == nil && top.IsDir():
+		return fmt.Errorf("%q was moved from its hidden name meanwhile, and stays where it is now", r.target.path)
 	}
-	if err != nil {
-		return fmt.Errorf("%w; the rest is at %q", err, aside.path)
+	return err
+}
+
+// removeHidden removes the tree that has a name beside the target. Only once its top can no longer move does the name prove anything.
+func (r *running) removeHidden(ctx context.Context, name string, ino ident.Ino) error {
+	at, err := r.beside(ctx, name)
+	if err != nil || at.Ino != ino {
+		return err
 	}
-	return nil
+	if err = r.condemn(ctx, at); err == nil {
+		at, err = r.beside(ctx, name)
+	}
+	if err != nil || at.Ino != ino {
+		return at.fail("remove", unlessGone(err))
+	}
+	return r.remove(ctx, at)
 }
 
 func (r *running) logSwitch(ctx context.Context, ino ident.Ino) error {
@@ -177,12 +199,14 @@ func (r *running) beside(ctx context.Context, name string) (place, error) {
 	return at, at.fail("find", err)
 }
 
-// tidy removes what it can of the clones that the job's runs have left under private names.
+var errUntidy = errors.New("an unfinished copy is left under a hidden name")
+
+// tidy removes the clones that the job's runs have left under private names.
 func (r *running) tidy(ctx context.Context) error {
 	var mu sync.Mutex // It guards left.
 	var left []place
 	prefix := r.privatePrefix()
-	_ = r.each(ctx, r.live, treejob.FolderPath, r.target.dir, func(_ context.Context, at place) error {
+	untidy := r.each(ctx, r.live, treejob.FolderPath, r.target.dir, func(_ context.Context, at place) error {
 		if strings.HasPrefix(at.Name, prefix) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -199,9 +223,12 @@ func (r *running) tidy(ctx context.Context) error {
 				continue
 			}
 		}
-		uncounted := NewJob(r.client, r.user)
-		uncounted.project = r.project
-		_ = uncounted.remove(ctx, at)
+		uncounted := *r
+		uncounted.Job = r.uncounted()
+		untidy = cmp.Or(untidy, uncounted.removeHidden(ctx, at.Name, at.Ino))
+	}
+	if untidy != nil {
+		return fmt.Errorf("%w, which begins with %q: %w", errUntidy, treejob.FolderPath+"/"+prefix, untidy)
 	}
 	return nil
 }

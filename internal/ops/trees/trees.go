@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
 
 const (
@@ -40,6 +41,9 @@ type Job struct {
 	user           fsop.User
 	project        ident.Project // Unless it is zero, a runner must keep to it, since its own credential reaches everything.
 	files, folders *semaphore.Weighted
+	// ref names the job in a runner, and guarded says that level.GuardedJobs was open when the run began.
+	ref     treejob.Ref
+	guarded bool
 }
 
 // NewJob prepares a job for a user.
@@ -48,6 +52,13 @@ func NewJob(client *fsclient.Client, user fsop.User) *Job {
 		user = user.Squashed()
 	}
 	return &Job{client: client, live: client.Bulk(0), user: user, files: semaphore.NewWeighted(filesAtOnce), folders: semaphore.NewWeighted(foldersAtOnce)}
+}
+
+// uncounted returns the same job with counts of its own, for work that is no progress.
+func (j *Job) uncounted() *Job {
+	other := NewJob(j.client, j.user)
+	other.project, other.ref, other.guarded = j.project, j.ref, j.guarded
+	return other
 }
 
 // place is a name in a folder. Its Entry is zero if the name is free.

@@ -44,6 +44,9 @@ type Request struct {
 	Follow bool
 	// Withdraw calls the job off, unless it has come to its Switch.
 	Withdraw bool
+	// WillConfirm says that the caller will send Confirm once it has heard how its removal has ended. Until then, the next
+	// removal of that name counts as a repeat.
+	WillConfirm, Confirm bool
 }
 
 // Status is how far a job has come.
@@ -54,6 +57,8 @@ type Status struct {
 	Withdrawn   bool
 	Over        bool
 	Failure     string
+	// Target is the inode that a removal is for. A node of 0.4.0 leaves it zero.
+	Target ident.Ino
 }
 
 // These stand in a Failure for paths that only the caller knows. Folder is that of the target.
@@ -74,6 +79,8 @@ type Job struct {
 	Switch  Switch
 	Status  Status
 	EndedAt fsop.Time
+	// Unheard is set from Request.WillConfirm until Request.Confirm.
+	Unheard bool
 }
 
 // Run is one owner's attempt at a job. An earlier owner's may still be making changes.

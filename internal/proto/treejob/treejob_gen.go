@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -44,6 +44,7 @@ func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "EndedAt")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unheard)
 	return
 }
 
@@ -130,6 +131,14 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unheard, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -144,7 +153,7 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Job) Msgsize() (s int) {
-	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + z.Status.Msgsize() + z.EndedAt.Msgsize()
+	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -221,8 +230,8 @@ func (z *Place) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -230,6 +239,8 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Follow)
 	o = msgp.AppendBool(o, z.Withdraw)
+	o = msgp.AppendBool(o, z.WillConfirm)
+	o = msgp.AppendBool(o, z.Confirm)
 	return
 }
 
@@ -266,6 +277,22 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WillConfirm, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WillConfirm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Confirm, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -280,7 +307,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + z.Spec.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Spec.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -467,14 +494,19 @@ func (z *Spec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendInt64(o, z.Done)
 	o = msgp.AppendInt64(o, z.Total)
 	o = msgp.AppendBool(o, z.Withdrawn)
 	o = msgp.AppendBool(o, z.Over)
 	o = msgp.AppendString(o, z.Failure)
+	o, err = z.Target.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Target")
+		return
+	}
 	return
 }
 
@@ -535,6 +567,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Target.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -549,7 +589,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Failure)
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Failure) + z.Target.Msgsize()
 	return
 }
 

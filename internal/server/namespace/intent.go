@@ -49,7 +49,7 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 	}
 	steps := plan.On(t.shard)
 	if req.Create != nil { // the one step here is the entry for the inode that a participant has numbered
-		steps[0].Entry.Becomes.Ino = result.Attr.Ino
+		steps[0].Entry.Becomes.Ino, t.Creates = result.Attr.Ino, true
 	}
 	if _, err := t.run(steps); err != nil || plan.Refusal != nil {
 		return Answer{}, cmp.Or(err, plan.Refusal)

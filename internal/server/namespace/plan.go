@@ -30,12 +30,16 @@ func (t *Txn) Tell(q Question) (fact Fact, err error) {
 		}
 		return fact, cmp.Or(err, t.unheld(fsop.AccessKey(q.Ino)))
 	}
+	if q.Job.Dir != 0 {
+		fact.Ended, err = t.isJobOver(q.Job.ID)
+		return fact, err
+	}
 	if q.Name != "" {
 		fact.Attr, fact.Entry, err = t.Lookup(q.Ino, q.Name)
 		return fact, err
 	}
 	node, err := t.inode(fsop.AccessKey(q.Ino))
-	return Fact{Attr: node.Attr}, err
+	return Fact{Attr: node.Attr, Condemned: node.Condemned}, err
 }
 
 // planner turns a change of names into steps. It makes every check that needs the user; the steps then need only
@@ -198,6 +202,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 		born.Nlink = 0
 		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born}}, nil
 	}
+	p.txn.Creates = true
 	// The number is final if the inode is born in this record. Otherwise it only says which shard will give one.
 	ino := ident.NewIno(p.req.Home, p.txn.pos)
 	return []Step{{Ino: ino, Birth: born}, at.becomes(fsop.Entry{Ino: ino, Type: born.Type()})}, nil

@@ -75,13 +75,15 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 }
 
 // move checks that the inode at one place may go to another, and returns the step for the inode itself.
-func (p *planner) move(from, to *place) (Step, error) {
-	step := Step{Ino: from.entry.Ino, Links: &LinksStep{WhenReadOnly: to.passesFixityOn()}}
+func (p *planner) move(from, to *place) (step Step, err error) {
+	step = Step{Ino: from.entry.Ino, Links: &LinksStep{WhenReadOnly: to.passesFixityOn()}}
 	if from.dir.Ino.Shard() != to.dir.Ino.Shard() {
 		step.Links.RemovedIn = from.dir.Ino
 	}
 	if !from.isDir() {
 		step.Links.Folder = to.dir.Ino
+	} else if step.Links.Outlived, err = p.checkReprieved(step.Ino); err != nil {
+		return step, err
 	}
 	reparents := from.isDir() && from.dir.Ino != to.dir.Ino
 	if reparents {

@@ -4,6 +4,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -17,6 +18,8 @@ type Question struct {
 	Name string
 	// Adopting asks only whether the project of that top folder is being adopted, or has ended.
 	Adopting bool
+	// Job, unless zero, asks only whether that job has ended.
+	Job treejob.Ref
 }
 
 // Fact answers a Question.
@@ -25,6 +28,8 @@ type Fact struct {
 	Entry    fsop.Entry
 	Adopting bool
 	Ended    bool
+	// Condemned is as in the inode.
+	Condemned treejob.Ref
 }
 
 // Step is what a plan does to one inode. Exactly one of its parts is set.
@@ -70,6 +75,8 @@ type LinksStep struct {
 	WhenReadOnly bool
 	// Folder is the directory to which a file moves, or zero.
 	Folder ident.Ino
+	// Outlived is the job that has condemned a moving folder, if that job is over.
+	Outlived treejob.Ref
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

@@ -361,8 +361,8 @@ func (z *EntryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -375,6 +375,11 @@ func (z *Fact) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Adopting)
 	o = msgp.AppendBool(o, z.Ended)
+	o, err = z.Condemned.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condemned")
+		return
+	}
 	return
 }
 
@@ -419,6 +424,14 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Condemned.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condemned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -433,7 +446,7 @@ func (z *Fact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fact) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Attr.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Condemned.Msgsize()
 	return
 }
 
@@ -685,8 +698,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -718,6 +731,11 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Folder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Folder")
+		return
+	}
+	o, err = z.Outlived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Outlived")
 		return
 	}
 	return
@@ -815,6 +833,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Outlived.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outlived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -835,7 +861,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize()
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize()
 	return
 }
 
@@ -908,8 +934,8 @@ func (z *PinStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -917,6 +943,11 @@ func (z *Question) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBool(o, z.Adopting)
+	o, err = z.Job.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Job")
+		return
+	}
 	return
 }
 
@@ -953,6 +984,14 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Job.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -967,7 +1006,7 @@ func (z *Question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Question) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Job.Msgsize()
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -64,6 +65,8 @@ type inode struct {
 	Grown uint64
 	// Original is as in fsop.SetAttr, or zero.
 	Original uint64
+	// Condemned is the last removal that has begun to empty the folder, unless that has been renamed since.
+	Condemned treejob.Ref
 }
 
 // chunkRange has the chunks with First <= index < End.

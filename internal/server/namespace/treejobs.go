@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"slices"
 	"syscall"
 	"time"
 
@@ -14,6 +13,8 @@ const (
 	mostJobs = 256
 	// keepOutcomesFor is how long a command may be cut off, and still learn how its job has ended.
 	keepOutcomesFor = 5 * time.Minute
+	// keepUnheardFor is how much later the repeat of a killed removal may come.
+	keepUnheardFor = 30 * 24 * time.Hour
 )
 
 func jobKey(id uint64) string { return key(classJob, id) }
@@ -24,7 +25,7 @@ func (t *Txn) Jobs() (running []treejob.Job, _ error) {
 	err := each(t.Map, key(classJob), key(classJob+1), func(key string, job treejob.Job) bool {
 		if !job.Status.Over {
 			running = append(running, job)
-		} else if time.Duration(t.now-job.EndedAt).Abs() > keepOutcomesFor && !batchSize.Reached(len(old)) {
+		} else if age := time.Duration(t.now - job.EndedAt).Abs(); age > keepOutcomesFor && (!job.Unheard || age > keepUnheardFor) && !batchSize.Reached(len(old)) {
 			old = append(old, key)
 		}
 		return true
@@ -45,7 +46,7 @@ func (v View) Job(id uint64) (treejob.Job, error) {
 	return job, err
 }
 
-// AddJob stores a job, unless the shard has it or a running one that does the same. It returns the ID to follow.
+// AddJob stores a job, unless the shard has it or one that it repeats. It returns the ID to follow.
 func (t *Txn) AddJob(job *treejob.Job) (uint64, error) {
 	if err := level.Snapshots.Check(t.Level()); err != nil {
 		return 0, err
@@ -53,16 +54,27 @@ func (t *Txn) AddJob(job *treejob.Job) (uint64, error) {
 	if _, err := t.Job(job.ID); !wire.Is(err, wire.Stale) {
 		return job.ID, err
 	}
-	running, err := t.Jobs()
-	switch same := slices.IndexFunc(running, func(other treejob.Job) bool { return repeats(job, &other) }); {
+	var repeated *treejob.Job
+	running := 0
+	err := each(t.Map, key(classJob), key(classJob+1), func(_ string, other treejob.Job) bool {
+		if repeats(job, &other) {
+			repeated = &other
+		} else if !other.Status.Over {
+			running++
+		}
+		return repeated == nil
+	})
+	switch {
 	case err != nil:
 		return 0, err
-	case same >= 0:
-		return running[same].ID, nil
+	case repeated != nil && !job.Unheard && job.Target.Ino != 0 && job.Target.Ino != repeated.Target.Ino: // Its caller would report success.
+		return 0, wire.Errorf(wire.Invalid, "an earlier removal of this path is still running, so what is there now is left alone")
+	case repeated != nil:
+		return repeated.ID, nil
 	case job.IsRemoval() && job.Target.Ino == 0:
 		return 0, syscall.ENOENT
-	case len(running) >= mostJobs:
-		return 0, wire.Errorf(wire.Invalid, "%d clones and removals are waiting in this folder's shard: let some finish", len(running))
+	case running >= mostJobs:
+		return 0, wire.Errorf(wire.Invalid, "%d clones and removals are waiting in this folder's shard: let some finish", running)
 	}
 	t.put(jobKey(job.ID), job)
 	t.Summary.Jobs++
@@ -71,9 +83,26 @@ func (t *Txn) AddJob(job *treejob.Job) (uint64, error) {
 
 // repeats reports whether a job is what the same command would ask for, once an earlier one has begun.
 func repeats(job, earlier *treejob.Job) bool {
-	return job.Project == earlier.Project && job.User.UID == earlier.User.UID && !earlier.Status.Withdrawn &&
-		job.Source.Ino == earlier.Source.Ino && job.Snapshot == earlier.Snapshot &&
-		job.Target.Dir == earlier.Target.Dir && job.Target.Name == earlier.Target.Name && (job.Target.Ino == 0 || job.Target.Ino == earlier.Target.Ino)
+	switch {
+	case job.Project != earlier.Project || earlier.Status.Withdrawn || job.Source.Ino != earlier.Source.Ino || job.Snapshot != earlier.Snapshot,
+		job.Target.Dir != earlier.Target.Dir || job.Target.Name != earlier.Target.Name:
+		return false
+	case earlier.Status.Over:
+		return earlier.Unheard && job.Unheard && job.Target.Ino != earlier.Target.Ino
+	case job.Target.Ino != 0 && job.Target.Ino != earlier.Target.Ino: // The name has been used again. A repeat may come through sudo.
+		return true
+	}
+	return job.User.UID == earlier.User.UID
+}
+
+// NoteJobHeard records that a command has learnt how a job has ended.
+func (t *Txn) NoteJobHeard(id uint64) error {
+	job, err := t.Job(id)
+	if err == nil && job.Status.Over && job.Unheard {
+		job.Unheard = false
+		t.put(jobKey(id), &job)
+	}
+	return err
 }
 
 // EditJob changes a job that is not over.

@@ -34,6 +34,8 @@ type Txn struct {
 	GivenAway bool
 	// Named lists the names that the record changes.
 	Named []fsop.Named
+	// Creates says that any such name is that of a new inode.
+	Creates bool
 	// Emptied lists the packs that nothing needs after the record.
 	Emptied []chunk.Object
 

@@ -47,6 +47,7 @@ func (o commitEnv) Revoke(p *commit.Proposal, r *commit.Record, t *namespace.Txn
 			o.leases.NoteHolders(key.Ino)
 		}
 	}
+	o.treeJobs.arrivals.note(o.commits.Last(), t)
 	m := cmp.Or(p.Maker, &lease.Maker{})
 	m.Spared = nil
 	return asRecall(o.leases.RevokeFor(m, t.Outdated))

@@ -29,6 +29,7 @@ type foreman struct{ *owner }
 type treeJobs struct {
 	starting atomic.Bool
 	runs     map[uint64]*jobRun
+	arrivals arrivals
 }
 
 type jobRun struct {
@@ -48,6 +49,14 @@ func (h *Host) serveTreeJobs() {
 	handle(h, treejob.Ask, func(r *treejob.Request) ident.Shard { return r.Target.Dir.Shard() },
 		func(o *owner, ctx context.Context, r *treejob.Request) (*treejob.Status, error) {
 			return foreman{o}.answer(ctx, r)
+		})
+	handle(h, treejob.Arrivals, func(r *treejob.ArrivalsRequest) ident.Shard { return r.Folder.Shard() },
+		func(o *owner, ctx context.Context, r *treejob.ArrivalsRequest) (*treejob.ArrivalsReply, error) {
+			return foreman{o}.tellArrivals(ctx, r)
+		})
+	handleAs(h, treejob.Condemn, func(r *treejob.CondemnRequest) ident.Shard { return r.Folder.Shard() },
+		func(o accountant, ctx context.Context, r *treejob.CondemnRequest) (*wire.Empty, error) {
+			return &wire.Empty{}, o.updateCommitted(ctx, func(t *namespace.Txn) error { return t.Condemn(r) })
 		})
 }
 
@@ -76,7 +85,8 @@ func (o foreman) answer(ctx context.Context, req *treejob.Request) (*treejob.Sta
 // take logs what a request asks for, and returns the job that it is about.
 func (o foreman) take(ctx context.Context, req *treejob.Request) (job treejob.Job, _ error) {
 	peer := wire.PeerOf(ctx)
-	asked := treejob.Job{Spec: req.Spec, By: event.ActorOf(peer), Project: peer.Identity.Project, Status: treejob.Status{ID: req.ID}}
+	asked := treejob.Job{Spec: req.Spec, By: event.ActorOf(peer), Project: peer.Identity.Project, Status: treejob.Status{ID: req.ID, Target: req.Target.Ino}}
+	asked.Unheard = req.WillConfirm
 	if req.Msgsize() > largestJob {
 		return job, wire.Errorf(wire.Invalid, "a job's names and groups may take %d bytes", largestJob)
 	} else if peer.Identity.SquashRoot {
@@ -89,6 +99,9 @@ func (o foreman) take(ctx context.Context, req *treejob.Request) (job treejob.Jo
 		}
 		if err == nil && req.Withdraw {
 			err = t.EditJob(id, func(job *treejob.Job) { job.Status.Withdrawn = job.Switch.Ino == 0 })
+		}
+		if err == nil && req.Confirm {
+			err = t.NoteJobHeard(id)
 		}
 		if err == nil {
 			job, err = t.Job(id)

@@ -1,0 +1,257 @@
+package trees_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+)
+
+func (s studio) ino(path string) ident.Ino {
+	entry, _, err := s.job(root).Find(s.ctx, path)
+	s.must(err)
+	return entry.Ino
+}
+
+// deepFolder takes a job a while, since it is a chain.
+var deepFolder = strings.Repeat("/d", 40)
+
+// awaitHidden returns the private name in the root, once there is one.
+func (s studio) awaitHidden() string {
+	for {
+		_, entries, err := s.inner.Bulk(0).List(s.ctx, ident.Root)
+		s.must(err)
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name, fsop.PrivatePrefix) {
+				return entry.Name
+			}
+		}
+		time.Sleep(time.Millisecond / 4)
+	}
+}
+
+// rescue moves a folder out of a removal's tree, and saves new work deep in it. It reports whether the removal has taken that.
+func (s studio) rescue(delay time.Duration, wholeTree bool) (harmed bool) {
+	s.must(s.tree.MkdirAll("show/mine"+deepFolder, 0o755))
+	move := fsop.Rename{Dir: s.ino("/show"), Name: "mine", NewDir: ident.Root, NewName: fmt.Sprint("kept", delay, wholeTree)}
+	removed := make(chan error, 1)
+	go func() { removed <- s.job(root).Remove(s.ctx, "/show") }()
+	work := move.NewName
+	if hidden := s.awaitHidden(); wholeTree {
+		move.Dir, move.Name, work = ident.Root, hidden, work+"/mine"
+	}
+	time.Sleep(delay)
+	if err := s.inner.Rename(s.ctx, root, move); errors.Is(err, syscall.EBUSY) {
+		s.must(<-removed)
+		return false
+	} else {
+		s.must(err)
+	}
+	saved := s.tree.WriteFile(work+"/d/new", nil, 0o644)
+	err := <-removed
+	_, lost := s.tree.Stat(work + "/d/new")
+	_, emptied := s.tree.Stat(work + deepFolder)
+	return errors.Join(saved, lost, emptied) != nil || wholeTree == (err == nil)
+}
+
+func TestARemovalFollowsNoFolderOutOfItsTree(t *testing.T) {
+	withShot(t, func(s studio) {
+		for _, delay := range []time.Duration{0, time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond, 20 * time.Millisecond} {
+			if s.rescue(delay, false) || s.rescue(delay, true) {
+				s.Errorf("a folder that was moved out after %v is harmed", delay)
+			}
+		}
+		defer namespace.RuleCondemnedStay.Omit()()
+		if !s.rescue(19*time.Millisecond, false) {
+			s.Error("without the rule nothing goes wrong")
+		}
+	})
+}
+
+func TestWhatAFailedRemovalLeavesCanBeMovedAndCloned(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("shot"+deepFolder, 0o755), s.job(artist).Clone(s.ctx, "/shot", "/mine"))
+		obstacle := fsop.SetAttr{Ino: s.ino("/mine" + deepFolder[2:]), UID: new(uint32(0))}
+		removed := make(chan error, 1)
+		go func() { removed <- s.job(artist).Remove(s.ctx, "/mine") }()
+		hidden := s.awaitHidden()
+		_, err := s.inner.SetAttr(s.ctx, root, obstacle)
+		if failure := <-removed; failure == nil || !strings.Contains(failure.Error(), hidden) {
+			s.Fatalf("the removal gives %v", failure)
+		}
+		s.must(err, s.job(root).Clone(s.ctx, "/"+hidden, "/copy"), s.tree.Rename(hidden, "rest"))
+		s.wantTree("copy", s.describe("rest"))
+		s.must(s.tree.Rename("rest/d", "deep"), s.job(root).Remove(s.ctx, "/deep"))
+	})
+}
+
+func TestTheRepeatOfAKilledRemovalTakesNoNewTree(t *testing.T) {
+	withShot(t, func(s studio) {
+		for i, later := range []time.Duration{0, 10 * time.Minute} {
+			laptop, err := s.Client(s.ctx, fmt.Sprint("laptop", i), "a")
+			s.must(err, s.tree.MkdirAll("show"+deepFolder, 0o755))
+			go func() { _ = trees.NewJob(laptop, root).Remove(s.ctx, "/show") }()
+			s.awaitHidden()
+			laptop.Close()
+			s.must(s.tree.MkdirAll("show/new", 0o755))
+			time.Sleep(later)
+			if err := s.job(root).Remove(s.ctx, "/show"); err == nil || !strings.Contains(err.Error(), "left alone") {
+				s.Fatalf("after %v, the repeat gives %v", later, err)
+			}
+			s.must(s.tree.Remove("show/new"), s.job(root).Remove(s.ctx, "/show"))
+			s.wantRoot("[d shot/]")
+		}
+	})
+}
+
+func TestASalvageBringsBackNoJobThatWasCalledOff(t *testing.T) {
+	withShot(t, func(s studio) {
+		want := s.describe("shot")
+		s.must(s.tree.MkdirAll("slow"+strings.Repeat(deepFolder, 10), 0o755))
+		ctx, cancel := context.WithCancel(s.ctx)
+		var commands sync.WaitGroup
+		for i := range 8 { // The removal has to wait for its turn.
+			commands.Go(func() { _ = s.job(root).Clone(ctx, "/slow", fmt.Sprint("/copy", i)) })
+		}
+		time.Sleep(10 * time.Millisecond)
+		commands.Go(func() {
+			if err := s.job(root).Remove(ctx, "/shot"); err == nil || !strings.Contains(err.Error(), "stays as it was") {
+				s.Errorf("the removal gives %v", err)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+		s.must(s.Admin().Flush(s.ctx, nil))
+		cancel()
+		commands.Wait()
+		s.salvage()
+		time.Sleep(time.Minute)
+		s.wantTree("shot", want)
+	})
+}
+
+// cloneBesideRenames reports what the clone of a tree lacks, in which files and folders never stop moving.
+func (s studio) cloneBesideRenames(clones int) (lacking []string) {
+	s.must(s.tree.MkdirAll("shot/pass0/task", 0o755), s.tree.MkdirAll("shot"+deepFolder[:10], 0o755))
+	for _, name := range []string{"pass0/task/in-a-folder", "pass0/alone"} {
+		s.must(s.tree.WriteFile("shot/"+name, []byte(name), 0o644))
+	}
+	s.liveBytes()
+	var over atomic.Bool
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer over.Store(true)
+	bounce := func(a, b string) func() error {
+		return func() error {
+			a, b = b, a
+			return s.tree.Rename("shot/"+b, "shot/"+a)
+		}
+	}
+	for _, step := range []func() error{
+		bounce("pass0/task", "d/d/d/task"), bounce("pass0/alone", "d/d/d/d/d/alone"),
+		func() error {
+			return errors.Join(s.tree.WriteFile("shot/next", nil, 0o644), s.tree.Rename("shot/next", "shot/published"))
+		},
+		func() error {
+			return errors.Join(s.tree.MkdirAll("shot/tmp/a", 0o755), s.tree.WriteFile("shot/tmp/a/b", nil, 0o644), s.tree.RemoveAll("shot/tmp"))
+		},
+	} {
+		workers.Go(func() {
+			for !over.Load() {
+				if err := step(); err != nil {
+					s.Error(err)
+					return
+				}
+			}
+		})
+	}
+	for i := range clones {
+		s.must(s.job(root).Clone(s.ctx, "/shot", fmt.Sprint("/copy", i)))
+	}
+	over.Store(true)
+	for i := range clones {
+		found := map[string]bool{}
+		s.must(fs.WalkDir(s.tree.FS(), fmt.Sprint("copy", i), func(_ string, entry fs.DirEntry, err error) error {
+			found[entry.Name()] = true
+			return err
+		}))
+		for _, name := range []string{"in-a-folder", "alone", "frame39"} {
+			if !found[name] {
+				lacking = append(lacking, fmt.Sprint(name, " in clone ", i))
+			}
+		}
+	}
+	return lacking
+}
+
+func TestACloneHasAllThatKeepsMovingInItsSource(t *testing.T) {
+	whole := func(s studio) {
+		if lacking := s.cloneBesideRenames(12); len(lacking) > 0 {
+			s.Errorf("these are missing: %q", lacking)
+		}
+	}
+	withShot(t, whole)
+	for _, l := range limit.All() {
+		if strings.Contains(l.String(), "arrivals") {
+			defer l.Shrink(l.Least())()
+		}
+	}
+	withShot(t, whole)
+	defer trees.RuleCatchUp.Omit()()
+	withShot(t, func(s studio) {
+		if len(s.cloneBesideRenames(30)) == 0 {
+			s.Error("without the rule nothing is missing")
+		}
+	})
+}
+
+func TestACloneHasNoPartOfATreeThatIsBeingRemoved(t *testing.T) {
+	withShot(t, func(s studio) {
+		for i, c := range []struct {
+			source, removed string
+			head            time.Duration // of the removal
+		}{
+			{"/show/sh0", "/show", 0}, {"/show/sh0", "/show", 10 * time.Millisecond}, {"/show", "/show/sh0", 0},
+		} {
+			s.must(s.tree.MkdirAll("show/sh0"+deepFolder, 0o755))
+			for depth := 0; depth <= len(deepFolder); depth += 2 {
+				s.must(s.tree.WriteFile("show/sh0"+deepFolder[:depth]+"/frame", nil, 0o644))
+			}
+			whole, name := len(s.describe(c.source[1:])), fmt.Sprint("copy", i)
+			removed := make(chan error, 1)
+			go func() { removed <- s.job(root).Remove(s.ctx, c.removed) }()
+			time.Sleep(c.head)
+			if s.job(root).Clone(s.ctx, c.source, "/"+name) == nil {
+				if got := len(s.describe(name)); got != whole && (got != 1 || c.source != "/show") {
+					s.Errorf("clone %d has %d of %d files and folders", i, got, whole)
+				}
+			}
+			s.must(<-removed)
+		}
+	})
+}
+
+func TestARefusedCloneLeavesNothingWhateverItsModes(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("shot"+deepFolder, 0o755), s.tree.Chown("shot/pass0", 0, int(artist.GID)), s.tree.Chmod("shot/pass0", 0o070))
+		s.liveBytes()
+		cloned := make(chan error, 1)
+		go func() { cloned <- s.job(artist).Clone(s.ctx, "/shot", "/copy") }()
+		s.awaitHidden()
+		if s.must(s.tree.Mkdir("copy", 0o755)); <-cloned == nil {
+			s.Error("the clone has taken a name that was in use")
+		}
+		s.wantRoot("[d copy/ d shot/]")
+	})
+}

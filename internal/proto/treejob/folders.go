@@ -1,0 +1,53 @@
+package treejob
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Ref CondemnRequest ArrivalsRequest ArrivalsReply
+//msgp:limit arrays:65536
+
+// A runner asks these of a folder's owner. They need level.GuardedJobs.
+var (
+	// Condemn keeps a folder from being renamed until a job is over. It fails with ESTALE if the folder has left its parent.
+	Condemn = wire.Method[CondemnRequest, wire.Empty]{ID: 664, Name: "condemn", Role: creds.Node}
+	// Arrivals tells what has been given a name in a folder, which a walk may have missed.
+	Arrivals = wire.Method[ArrivalsRequest, ArrivalsReply]{ID: 665, Name: "arrivals", Role: creds.Node}
+)
+
+// Ref names a job, which is on the shard of Dir. The zero Ref names none.
+type Ref struct {
+	Dir ident.Ino
+	ID  uint64
+}
+
+// CondemnRequest can be repeated.
+type CondemnRequest struct {
+	Folder, Parent ident.Ino
+	By             Ref
+}
+
+// ArrivalsRequest names a folder, and a DataVersion that it has had.
+type ArrivalsRequest struct {
+	Folder ident.Ino
+	Since  ident.Pos
+}
+
+// ArrivalsReply is a folder at one moment.
+type ArrivalsReply struct {
+	Attr fsop.Attr
+	// Entries has what was moved or linked into it, and the folders that were made in it, whether they are still there or not.
+	Entries []fsop.DirEntry
+	// Made has those folders again.
+	Made []ident.Ino
+	// Forgotten is set if the owner does not remember that far back. Entries is then empty.
+	Forgotten bool
+	// Condemned is the last job that has begun to empty it, unless it has been renamed since.
+	Condemned Ref
+	// SalvagedAt is the position of its shard's last salvage, or zero.
+	SalvagedAt ident.Pos
+}

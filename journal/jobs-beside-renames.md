@@ -1,0 +1,39 @@
+# Jobs beside renames
+
+A clone or a removal walks a tree that spans shards, while others rename things in it. A removal followed folders out of its tree ([D2](bugs/D2-a-removal-follows-a-folder-out.md)), and a clone missed what moved behind its walk ([D4](bugs/D4-a-clone-lacks-a-renamed-folder.md)).
+Only the chosen designs were built. The others were rejected on paper.
+
+## A removal
+
+| Option | Verdict |
+| --- | --- |
+| Check the folder's place before each page | It is still a race. |
+| Make each unlink depend on its folder not having moved | It misses the move of a folder further up. |
+| Pin all ancestors in each unlink | Every file would cost a transaction across shards. |
+| Rename each folder to a hidden name first | People rescue things from hidden names, and an immutable folder cannot be renamed. |
+| A flag that forbids a folder's rename, which a failed job clears | A salvage or a restore loses the job and keeps the flags, so folders could never be moved again. |
+| A mark that names the job, and binds while that runs | Chosen. Nothing has to be undone. |
+
+A rename does not ask whether its folder is condemned. It guesses that it is not, loses a race if it is, and asks in its second attempt. So ordinary renames cost what they did.
+
+The mark does not fence a deposed runner. If one went on after its successor had failed, it could still empty a folder that was then moved. That was reasoned, and never seen.
+
+## A clone
+
+The clone must have whatever was in the source throughout, and ordinary work must not fail it.
+
+| Option | Verdict |
+| --- | --- |
+| List changed folders again until nothing new shows | Something that keeps moving can dodge every pass. |
+| Fail if any folder's version has changed, or a count of its renames | A job that publishes by renaming would fail every clone. |
+| Take a snapshot for each clone | It is exact, but needs the bucket and every shard, and lets any vendor make the whole cluster keep past rows. |
+| Each owner remembers the latest arrivals in memory | Chosen. An owner that has forgotten says so, and that folder is listed again. |
+
+The hard part was to stop. A round that copies a new folder cannot demand another whole round, or one `mkdir` a second would keep a large clone going for ever.
+A folder that was made after the walk began has held only what has arrived in it, so its own arrivals are enough, even once it has been removed. Files that are made meanwhile are not arrivals at all.
+
+A subfolder that leaves the source no longer fails the clone. Its copy is dropped whole, which is what a later walk would have seen. So temporary folders are harmless too.
+
+## The simulator
+
+`testkit/simulation/jobs` keeps files and folders moving, exchanging and passing through temporary folders during clones, removals and repairs, with kills, pauses, cuts, resizes and salvages.
