@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -33,11 +34,13 @@ type maker struct {
 	// That holds for a lock too, since whoever asks about locks reads the latest state, and waits until that is visible.
 	// It is not set for a change in the background, which is not worth three more messages.
 	alone bool
+	// barsACLs is as in namespace.View.
+	barsACLs bool
 }
 
 func newMaker(o *owner, req *namespace.Request) *maker {
 	unrenewed := req.Write != nil && req.Write.Unrenewed
-	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket, unrenewed: unrenewed}
+	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket, unrenewed: unrenewed, barsACLs: req.CallerLevel == level.Oldest}
 }
 
 // prepareAnswer is a commit.Proposal's Answer. It renews the maker's leases, and has the replicas answer the maker
@@ -84,7 +87,7 @@ func (m *maker) renew(r *commit.Record, t *namespace.Txn) *fsop.Renewal {
 		if key.Kind != fsop.KindAttr {
 			return false
 		}
-		latest := namespace.View{Map: o.commits.Store(), SalvagedAt: o.commits.Summary().SalvagedAt}
+		latest := namespace.View{Map: o.commits.Store(), SalvagedAt: o.commits.Summary().SalvagedAt, BarsACLs: m.barsACLs}
 		if attr, err := latest.Attr(key.Ino); err != nil || attr.Size > largestRenewed {
 			return true
 		}
