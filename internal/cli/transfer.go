@@ -24,7 +24,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-const transferHelp = `The copy is what "cp -a" would make with your permissions, so run it as root to keep owners. It keeps modes, times, symbolic
+const transferHelp = `The copy is never more open than its original. Run the command as root to keep owners. The copy keeps modes, times, symbolic
 and hard links, holes, extended attributes and ACLs. A file gets its name only once it is whole. If the command is interrupted,
 run it again: a repeat copies only what differs.
 
@@ -93,7 +93,7 @@ func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
 	flags.BoolVarP(&c.verbose, "verbose", "v", false, "print each change")
 	flags.StringVar(&c.share, "share", "", "do only this `part` of the work, such as 2/8 on the second of eight machines")
 	flags.StringVar(&c.list, "list", "", "look only at the paths in this `file`, and at all below them; one a line or ended by NUL, and - is standard input")
-	flags.StringArrayVar(&c.job.Exclude, "exclude", nil, "neither copy nor delete names that match this `pattern`, such as '*.tmp'; may be repeated")
+	flags.StringArrayVar(&c.job.Exclude, "exclude", nil, "neither copy nor delete names that match this `pattern` of the shell, such as '*.tmp'; may be repeated")
 	flags.StringVar(&c.zone, "zone", "", "this machine's `zone`, whose nodes it then reads from")
 	return addTimeout(cmd, 0)
 }
@@ -108,10 +108,8 @@ func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
 			return fmt.Errorf("--share %q is no part: for eight machines, give them 1/8 to 8/8", c.share)
 		}
 	}
-	for _, pattern := range c.job.Exclude {
-		if _, err := path.Match(pattern, ""); err != nil || strings.Contains(pattern, "/") {
-			return fmt.Errorf("--exclude %q is no pattern of one name: write it without a slash, as in '*.tmp'", pattern)
-		}
+	if err := transfer.CheckPatterns(c.job.Exclude); err != nil {
+		return err
 	}
 	if cmd.Flags().Changed("list") {
 		if c.list == "" {
@@ -133,6 +131,7 @@ func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
 		fmt.Fprintln(to, clearLine(to)+asText(line))
 	}
 	c.job.Failed = func(at string, err error) { printLine(cmd.ErrOrStderr(), fmt.Sprintf("%q: %v", at, err)) }
+	c.job.Passed = func(at, why string) { printLine(cmd.ErrOrStderr(), fmt.Sprintf("%q: %s", at, why)) }
 	if c.verbose || c.job.DryRun {
 		c.job.Changed = func(did transfer.Action, at string) { printLine(cmd.OutOrStdout(), fmt.Sprintf("%-6s %s", did, at)) }
 	}
@@ -227,5 +226,6 @@ func (c *transferCommand) printSummary(out io.Writer, began time.Time) {
 	remark(counts.Mended.Load(), "had the right size and time, but other bytes. --verbose shows such files as \"mend\".")
 	remark(counts.Unknown.Load(), "of the listed paths are in neither tree. Unless they were removed, check that the list starts at the source folder.")
 	remark(counts.Narrowed.Load(), "have ACLs, which this tree does not allow, so their copies grant less. Run `shoal acl enable` and repeat the command to keep them.")
+	remark(counts.Altered.Load(), "have another mode, owner or time than their originals, since the target's file system does not keep those.")
 	remark(counts.Disowned.Load(), "could not keep their owner or their group. That takes root, with a credential that does not squash it.")
 }

@@ -3,10 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -88,20 +85,6 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 	cmd.Flags().StringVar(&list, "list", "", "a `file` of further paths, one a line, or - for standard input")
 	cmd.Flags().StringSliceVar(&zones, "zone", nil, "the `zones` that each get a copy, such as a,b,c")
 	return addTimeout(cmd, 0)
-}
-
-// readList returns the lines of a file that are not empty. If it has a NUL, that ends each line. An empty name is no file.
-func readList(cmd *cobra.Command, name string) (_ []string, err error) {
-	var text []byte
-	if name == "-" {
-		text, err = io.ReadAll(cmd.InOrStdin())
-	} else if name != "" {
-		text, err = os.ReadFile(name)
-	}
-	if slices.Contains(text, 0) {
-		return strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 }), err
-	}
-	return strings.FieldsFunc(strings.TrimPrefix(string(text), "\ufeff"), func(r rune) bool { return r == '\n' || r == '\r' }), err
 }
 
 // fromRoot turns a path inside a mount into one from the file system's root, and leaves any other alone.

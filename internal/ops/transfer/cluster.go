@@ -8,12 +8,12 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -89,12 +89,10 @@ func (c *cluster) list(ctx context.Context, dir *node) ([]*node, error) {
 	case !c.user.May(&attr, unix.R_OK|unix.X_OK):
 		return nil, syscall.EACCES
 	}
-	if !dir.stated {
-		dir.Attr, dir.stated = attr, true
-	}
+	dir.Attr, dir.stated = attr, true
 	nodes := make([]*node, 0, len(entries))
 	for i := range entries {
-		if !strings.HasPrefix(entries[i].Name, fsop.PrivatePrefix) {
+		if !fsop.IsPrivateName(entries[i].Name) {
 			nodes = append(nodes, c.nodeOf(dir, &entries[i]))
 		}
 	}
@@ -111,6 +109,8 @@ func (c *cluster) lookup(ctx context.Context, dir *node, name string) (*node, er
 	}
 	return c.nodeOf(dir, &entry), nil
 }
+
+func (*cluster) mayFoldNames() bool { return false }
 
 func (c *cluster) describe(ctx context.Context, n *node) error {
 	if !n.stated {
@@ -188,7 +188,14 @@ func (f *clusterFile) check(ctx context.Context) error {
 func (f *clusterFile) close() { f.file.Close() }
 
 func (*cluster) vouches(copied, original *node) bool {
-	return copied.Original == original.fingerprint()
+	return copied.Original != 0 && copied.Original == original.fingerprint()
+}
+
+// vouch has nothing to do after put or restate, whose change has the mark.
+func (c *cluster) vouch(ctx context.Context, copied, original *node) {
+	if !c.vouches(copied, original) && level.Fingerprints.Open(c.client.Level()) {
+		_, _ = c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: copied.Ino, Mtime: &original.Mtime, Original: original.fingerprint()})
+	}
 }
 
 func (c *cluster) create(ctx context.Context, at place, op fsop.Create, data []byte) (*node, error) {
@@ -196,11 +203,15 @@ func (c *cluster) create(ctx context.Context, at place, op fsop.Create, data []b
 		op.Name = at.name
 	}
 	attr, err := c.bulk().Create(ctx, c.user, op, data)
-	return &node{parent: at.dir, name: at.name, Inode: fsop.Inode{Attr: attr, Target: op.Target}, stated: true}, err
+	made := &node{parent: at.dir, name: at.name, Inode: fsop.Inode{Attr: attr, Target: op.Target}, stated: true}
+	if op.Whole != nil {
+		made.Original = op.Whole.Attrs.Original
+	}
+	return made, err
 }
 
 func (c *cluster) mkdir(ctx context.Context, at place, near bool) (*node, error) {
-	op := fsop.Create{Mode: syscall.S_IFDIR | 0o700}
+	op := fsop.Create{Mode: syscall.S_IFDIR | unfilledMode}
 	if near {
 		op.Beside = at.dir.Ino
 	}
@@ -255,7 +266,7 @@ func (c *cluster) putLarge(ctx context.Context, at place, want *node, from *read
 		return c.write(ctx, file, data, offset)
 	})
 	if set := settingAll(want); err == nil {
-		set.Size = &want.Size
+		set.Size, made.Original = &want.Size, set.Original
 		_, err = file.SetAttr(ctx, c.user, set)
 	}
 	if err == nil && made.Fixed&fsop.Unclosed != 0 {
@@ -310,6 +321,9 @@ func (c *cluster) restate(ctx context.Context, have, want *node) error {
 	}
 	set.Ino, set.Atime = have.Ino, &want.Atime
 	_, err := c.client.SetAttr(ctx, c.user, set)
+	if err == nil && set.Original != 0 {
+		have.Original = set.Original
+	}
 	return err
 }
 

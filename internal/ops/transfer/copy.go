@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -14,12 +13,12 @@ import (
 // mostTries bounds the tries of a change that meets another job's.
 const mostTries = 8
 
-var errFolderInTheWay = errors.New("a folder that is not empty is in the place of its copy: only --delete removes that")
+var errFolderInTheWay = errors.New("a folder that is not empty is in the place of its copy: only --delete removes that, if it is selected")
 
 // consider takes anything but a folder, and reports whether it is for startCopies. A file with several names waits for the others.
 func (j *Job) consider(ctx context.Context, e *entry) (due bool) {
-	e.want = j.wanted(e.from)
-	if !e.folder.everyShare {
+	e.want = j.wanted(e.folder, e.from, e.old)
+	if e.folder.counts {
 		j.count(ctx, e.from, e.want)
 	}
 	if e.from.Nlink > 1 {
@@ -65,7 +64,11 @@ func (j *Job) startRun(ctx context.Context, run []*entry) {
 		j.target.expect(ctx, copies)
 	}
 	for _, e := range run {
-		j.start(ctx, e.folder, func() { j.copy(ctx, e, e.seemsCopied) })
+		j.start(ctx, e.folder, func() {
+			if j.copy(ctx, e, e.seemsCopied) {
+				j.vouch(ctx, e)
+			}
+		})
 	}
 }
 
@@ -80,6 +83,13 @@ func (j *Job) doubts(e *entry) bool { return j.Verify && e.from.hasBytes() || j.
 // unvouched reports whether the old file may be the copy of other bytes. A program may have written the original and put its time
 // back, or a similar file may have taken its place.
 func (j *Job) unvouched(e *entry) bool { return e.from.hasBytes() && !j.target.vouches(e.old, e.from) }
+
+// vouch follows the last change of a copy that is known to be right.
+func (j *Job) vouch(ctx context.Context, e *entry) {
+	if e.from.fingerprint() != 0 {
+		j.target.vouch(ctx, e.old, e.from)
+	}
+}
 
 func (n *node) hasBytes() bool { return n.Type() == syscall.S_IFREG && n.Size > 0 }
 
@@ -113,10 +123,7 @@ func (j *Job) keep(ctx context.Context, e *entry) error {
 			return err
 		}
 	}
-	if e.old.hasAttrsOf(e.want) {
-		if j.unvouched(e) {
-			_ = j.target.restate(ctx, e.old, e.want) // That only marks it, which spares the next job the comparison.
-		}
+	if e.want = j.wanted(e.folder, e.from, e.old); e.old.hasAttrsOf(e.want) {
 		return nil
 	}
 	err := j.target.restate(ctx, e.old, e.want)
@@ -155,11 +162,14 @@ func (j *Job) replace(ctx context.Context, e *entry, action Action) (err error) 
 	if err := j.makeWay(ctx, e); err != nil {
 		return err
 	}
-	made, err := j.target.put(ctx, e.place(), e.want, from)
+	e.want = j.wanted(e.folder, e.from, nil)
+	made, err := j.target.put(ctx, j.placeOf(ctx, e), e.want, from)
 	if errors.Is(err, errLacksXattr) {
 		j.fail(ctx, e.from, err)
 	} else if err != nil {
 		return err
+	} else if j.exports() && !j.DryRun && (made.Mode != e.want.Mode || !made.hasOwnersOf(e.want) || !made.hasTimeOf(e.want)) {
+		j.Counts.Altered.Add(1)
 	}
 	j.note(action, e.from)
 	if e.old = made; !j.Verify || j.DryRun || from == nil {
@@ -171,13 +181,13 @@ func (j *Job) replace(ctx context.Context, e *entry, action Action) (err error) 
 	return j.verify(ctx, e)
 }
 
-// makeWay comes before a file is given a name. It removes any folder that has that.
+// makeWay comes before a file is given a name. It removes an empty folder that has that.
 func (j *Job) makeWay(ctx context.Context, e *entry) error {
 	if e.folder.changed.Store(true); e.old == nil || !e.old.IsDir() {
 		return nil
 	}
-	if j.mayDelete(e.folder) {
-		j.empty(ctx, e.old)
+	if !j.Only.of(e.from).isWhole() {
+		return errFolderInTheWay
 	}
 	err := j.target.remove(ctx, e.old)
 	if errors.Is(err, syscall.ENOTEMPTY) {
@@ -199,74 +209,12 @@ func (j *Job) persist(ctx context.Context, e *entry, change func() error) error 
 			}
 			return err
 		}
-		if e.old, err = j.target.lookup(ctx, e.folder.to, e.name); err == nil {
-			err = j.describeOld(ctx, e)
-		}
-		if err != nil {
-			return fmt.Errorf("its copy cannot be found: %w", err)
+		if err := j.findOldAgain(ctx, e); err != nil {
+			return err
 		}
 	}
 }
 
-// unlocking makes a change in a folder that may be read-only. Its owner then gives itself the right, until the folder is finished.
-func (j *Job) unlocking(ctx context.Context, f *folder, change func() error) error {
-	err := change()
-	for try := 1; try < mostTries && errors.Is(err, syscall.EACCES) && !j.user.Privileged() && j.user.Owns(&f.to.Attr); try++ {
-		have, unknown := describeAgain(ctx, j.target, f.to)
-		writable := *have
-		writable.SetPermissions(have.Mode | 0o700)
-		if f.unlocked.Store(true); unknown != nil || j.target.restate(ctx, have, &writable) != nil {
-			break
-		}
-		err = change()
-	}
-	return err
-}
-
-// delete removes a file or a tree of the target, and reports what must stay.
-func (j *Job) delete(ctx context.Context, f *folder, old *node) {
-	if old.IsDir() && !j.empty(ctx, old) {
-		return
-	}
-	f.changed.Store(true)
-	if err := j.unlocking(ctx, f, func() error { return j.target.remove(ctx, old) }); err == nil {
-		j.note(Deleted, old)
-	} else if !isGone(err) {
-		j.fail(ctx, old, fmt.Errorf("it cannot be deleted: %w", err))
-	}
-}
-
-// empty deletes what is in a folder of the target, unless that cannot be listed.
-func (j *Job) empty(ctx context.Context, dir *node) (listed bool) {
-	entries, err := j.target.list(ctx, dir)
-	if j.isSameFolder(ctx, j.tops.from, dir) {
-		err = errInsideItself
-	} else if err == nil {
-		err = j.target.describe(ctx, dir)
-	}
-	if isGone(err) { // Another share has deleted it.
-		return true
-	} else if err != nil {
-		j.fail(ctx, dir, fmt.Errorf("it cannot be deleted: %w", err))
-		return false
-	}
-	var tasks sync.WaitGroup
-	f := &folder{to: dir}
-	for _, old := range entries {
-		if j.isExcluded(old.name) || ctx.Err() != nil {
-			continue
-		}
-		tasks.Add(1)
-		task := func() {
-			defer tasks.Done()
-			j.delete(ctx, f, old)
-		}
-		select {
-		case j.files <- task:
-		default: // This is a worker too, so it must not wait for one.
-			task()
-		}
-	}
-	tasks.Wait()
-	return true
+func (j *Job) placeOf(ctx context.Context, e *entry) place {
+	return place{e.folder.to, e.name, e.old, func(partial *node) { j.discard(ctx, e.folder, partial) }}
 }

@@ -35,6 +35,8 @@ func (d dryRun) describe(ctx context.Context, n *node) error {
 	return d.side.describe(ctx, n)
 }
 
+func (d dryRun) mayFoldNames() bool { return d.side != nil && d.side.mayFoldNames() }
+
 func (dryRun) mkdir(_ context.Context, at place, _ bool) (*node, error) {
 	return pretended(at, syscall.S_IFDIR), nil
 }
@@ -49,3 +51,4 @@ func (dryRun) put(_ context.Context, at place, want *node, from *reader) (*node,
 func (dryRun) link(context.Context, place, *node) error    { return nil }
 func (dryRun) restate(context.Context, *node, *node) error { return nil }
 func (dryRun) remove(context.Context, *node) error         { return nil }
+func (dryRun) vouch(context.Context, *node, *node)         {}

@@ -2,29 +2,77 @@ package transfer
 
 import (
 	"context"
+	"slices"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// cutShort is a source in which the listing of each folder called "cut" fails after its subfolders.
-type cutShort struct{ side }
-
-func (c cutShort) list(ctx context.Context, dir *node) (some []*node, _ error) {
-	all, err := c.side.list(ctx, dir)
-	if dir.name != "cut" {
-		return all, err
-	}
-	for _, n := range all {
-		if n.IsDir() {
-			some = append(some, n)
-		}
-	}
-	return some, syscall.EIO
+// Quirks are those of a source.
+type Quirks struct {
+	// Before is called before each "list", "lookup", "describe" and "open", which fails with any error that it returns.
+	Before func(call, path string) error
+	// CutShort is the name of the folders whose files cannot be seen. Their listings fail after the subfolders.
+	CutShort string
+	// Untyped listings give no types, and Renumbered ones other numbers than stat does.
+	Untyped, Renumbered bool
 }
 
-// CopyCutShort copies such a source to another local folder.
-func (j *Job) CopyCutShort(ctx context.Context, from, to string) error {
+// GiveSource must come before the job runs.
+func (j *Job) GiveSource(quirks Quirks) {
+	if quirks.Before == nil {
+		quirks.Before = func(string, string) error { return nil }
+	}
+	j.standIn = func(sound side) side { return quirky{sound, quirks} }
+}
+
+type quirky struct {
+	side
+	Quirks
+}
+
+func (q quirky) list(ctx context.Context, dir *node) ([]*node, error) {
+	if err := q.Before("list", dir.path()); err != nil {
+		return nil, err
+	}
+	all, err := q.side.list(ctx, dir)
+	if q.CutShort != "" && dir.name == q.CutShort {
+		return slices.DeleteFunc(all, func(n *node) bool { return !n.IsDir() }), syscall.EIO
+	}
+	for _, n := range all {
+		if q.Untyped {
+			n.Mode, n.stated = 0, false
+		}
+		if q.Renumbered {
+			n.Ino += 1 << 40
+		}
+	}
+	return all, err
+}
+
+func (q quirky) lookup(ctx context.Context, dir *node, name string) (*node, error) {
+	if err := q.Before("lookup", (&node{parent: dir, name: name}).path()); err != nil || q.CutShort != "" && dir.name == q.CutShort {
+		return nil, err
+	}
+	return q.side.lookup(ctx, dir, name)
+}
+
+func (q quirky) describe(ctx context.Context, n *node) error {
+	if err := q.Before("describe", n.path()); err != nil {
+		return err
+	}
+	return q.side.describe(ctx, n)
+}
+
+func (q quirky) open(ctx context.Context, file *node) (contents, error) {
+	if err := q.Before("open", file.path()); err != nil {
+		return nil, err
+	}
+	return q.side.open(ctx, file)
+}
+
+// CopyLocally reads a folder as an import does, and writes to one that exists as an export does.
+func (j *Job) CopyLocally(ctx context.Context, from, to string) error {
 	source, fromTop, err := openLocal(from, fsop.User{})
 	if err != nil {
 		return err
@@ -35,9 +83,9 @@ func (j *Job) CopyCutShort(ctx context.Context, from, to string) error {
 		return err
 	}
 	defer target.close()
+	source.needsACLs, j.source, j.partials, j.keepsACLs = !j.TrustModes, source, newPartials(j.Share), true
 	if err := source.describe(ctx, fromTop); err != nil {
 		return err
 	}
-	j.source, j.target = cutShort{source}, target
-	return j.run(ctx, fromTop, toTop)
+	return j.exportTo(ctx, fromTop, target, toTop)
 }

@@ -46,6 +46,8 @@ func (h *handles) in(dir *node, use func(fd int) error) error {
 			fd, err := unix.Openat(above, dir.name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 			if err == nil {
 				held = h.take(dir, fd)
+			} else if errors.Is(err, unix.ENOTDIR) { // Something else has taken its name.
+				return unix.ESTALE
 			}
 			return err
 		})

@@ -2,6 +2,13 @@
 //
 // A job keeps no state but the two trees. A file gets its name only once it is whole, so a job may be killed at any moment, and
 // the next one copies whatever still differs.
+//
+// It keeps four rules:
+//
+//  1. If nothing fails, the selected trees are the same. A file is skipped only if the target vouches for it (copy.go).
+//  2. It deletes only what is selected, and surely gone from the source (delete.go).
+//  3. A copy is never more open than its original (rights.go).
+//  4. A list or a pattern means what its writer meant, or is refused (listed.go and exclude.go).
 package transfer
 
 import (
@@ -9,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"path"
@@ -46,12 +52,14 @@ type Options struct {
 	// Share counts from zero, and is below Shares. With no Shares the job does everything.
 	Share, Shares int
 	// Only, unless nil, has the paths that the job looks at.
-	Only Selection
-	// Exclude has patterns, as for path.Match, of the names that are neither copied nor deleted.
+	Only *Selection
+	// Exclude has patterns, as the shell has them, of the names that are neither copied nor deleted.
 	Exclude []string
-	// Changed and Failed may be called concurrently. Their paths start at the two tops.
+	// These may be called concurrently. Their paths start at the two tops.
 	Changed func(Action, string)
 	Failed  func(path string, err error)
+	// Passed is told of a listed path that there is nothing to do about.
+	Passed func(path, why string)
 }
 
 // Action is what a job has done about one name.
@@ -74,7 +82,9 @@ type Counts struct {
 	// Unknown counts the listed paths that neither tree has.
 	Unknown atomic.Int64
 	// Narrowed have lost an ACL, and Disowned their owner or their group.
-	Narrowed, Disowned         atomic.Int64
+	Narrowed, Disowned atomic.Int64
+	// Altered have got another mode, owner or time from the target's file system than they were given.
+	Altered                    atomic.Int64
 	CopiedBytes, ComparedBytes atomic.Int64
 }
 
@@ -84,13 +94,22 @@ type Job struct {
 	Counts Counts
 
 	source, target side
-	tops           struct{ from, to *node }
-	user           fsop.User // It makes the copies.
-	keepsACLs      bool
+	// standIn is for tests, which put a source that fails in the place of a sound one.
+	standIn   func(side) side
+	tops      struct{ from, to *node }
+	user      fsop.User // It makes the copies.
+	keepsACLs bool
+	excluded  exclusions
+	partials  partials
+	// crew is the group that the folder above the target gives to all that is made in it, or nil.
+	crew *uint32
 
 	files          chan func()
 	folders, bytes *semaphore.Weighted
 	links          links
+	deletions      deletions
+	listings       listings
+	untended       untended
 }
 
 // Import copies a local folder's contents to a path in the cluster, which it makes. The client should be in the Background.
@@ -118,10 +137,16 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 	case absent && j.DryRun:
 		to, err = pretended(place{}, syscall.S_IFDIR), nil
 	case absent:
-		to, err = target.makeTop(ctx, at, 0o700)
+		to, err = target.makeTop(ctx, at, unfilledMode)
+	}
+	if err == nil && to.Ino != 0 {
+		err = target.describe(ctx, to)
 	}
 	if err != nil {
 		return err
+	}
+	if above, err := target.find(ctx, path.Dir(path.Join("/", at))); err == nil && target.describe(ctx, above) == nil {
+		j.crew = crewOf(above)
 	}
 	j.source, j.target, j.user, j.keepsACLs = source, target, target.user, client.Policy().ACLs
 	return j.run(ctx, from, to)
@@ -135,12 +160,12 @@ func (j *Job) Export(ctx context.Context, client *fsclient.Client, user fsop.Use
 		err = source.describe(ctx, from)
 	}
 	if err == nil && !j.DryRun {
-		err = cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(folder)), 0o755), os.MkdirAll(folder, 0o700))
+		err = cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(folder)), 0o755), os.MkdirAll(folder, os.ModeSticky|unfilledMode&os.ModePerm))
 	}
 	if err != nil {
 		return err
 	}
-	j.source, j.user, j.keepsACLs = source, user, true
+	j.source, j.user, j.keepsACLs, j.partials = source, user, true, newPartials(j.Share)
 	target, to, err := openLocal(folder, source.user)
 	if j.DryRun && errors.Is(err, syscall.ENOENT) {
 		return j.run(ctx, from, pretended(place{}, syscall.S_IFDIR))
@@ -148,14 +173,25 @@ func (j *Job) Export(ctx context.Context, client *fsclient.Client, user fsop.Use
 		return err
 	}
 	defer target.close()
-	if j.target, err = target, target.describe(ctx, to); err == nil {
-		err = j.run(ctx, from, to)
-	}
-	if err != nil || j.Changes() == 0 || j.DryRun {
+	defer target.outlastMarks()
+	if err := j.exportTo(ctx, from, target, to); err != nil || j.DryRun {
 		return err
 	}
-	return target.sync(to)
+	return target.sync(to) // A killed export may have left that undone.
 }
+
+func (j *Job) exportTo(ctx context.Context, from *node, target *local, to *node) error {
+	j.target, target.partials = target, j.partials
+	if above := new(node); above.stat(target.top, "..") == nil {
+		j.crew = crewOf(above)
+	}
+	if err := target.describe(ctx, to); err != nil {
+		return err
+	}
+	return j.run(ctx, from, to)
+}
+
+func (j *Job) exports() bool { return j.partials != partials{} }
 
 // Changes returns how many names the job has changed so far.
 func (j *Job) Changes() int64 {
@@ -163,7 +199,13 @@ func (j *Job) Changes() int64 {
 }
 
 // run takes a source that is described.
-func (j *Job) run(ctx context.Context, from, to *node) error {
+func (j *Job) run(ctx context.Context, from, to *node) (err error) {
+	if j.excluded, err = newExclusions(j.Exclude); err != nil {
+		return err
+	}
+	if j.standIn != nil {
+		j.source = j.standIn(j.source)
+	}
 	if j.tops.from, j.tops.to = new(*from), new(*to); j.DryRun {
 		j.target = dryRun{j.target}
 	}
@@ -191,9 +233,13 @@ func (j *Job) run(ctx context.Context, from, to *node) error {
 
 // checkNotEmptied guards against a source that is not mounted, or is a blank volume.
 func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
-	counts := func(n *node) bool { return n.name != "lost+found" && !j.isExcluded(n.name) }
-	if originals, err := j.source.list(ctx, from); slices.ContainsFunc(originals, counts) || err != nil {
-		return nil // The walk meets the error again.
+	counts := func(n *node) bool { return n.name != "lost+found" && !j.excluded.match(n.name) }
+	if originals, err := j.source.list(ctx, from); slices.ContainsFunc(originals, counts) {
+		return nil
+	} else if err != nil && (j.Only.isWhole() || !errors.Is(err, syscall.EACCES)) { // A list needs no right to read the top.
+		return fmt.Errorf("the source cannot be listed: %w", err)
+	} else if err != nil {
+		return nil
 	}
 	copies, err := j.target.list(ctx, to)
 	if slices.ContainsFunc(copies, counts) {
@@ -205,10 +251,10 @@ func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
 // checkListFits guards against a list that starts at another folder, whose paths would all pass for deleted. It looks only at their
 // first names, since a repeat finds nothing of what has been deleted.
 func (j *Job) checkListFits(ctx context.Context, from, to *node) error {
-	if len(j.Only) == 0 {
+	names := j.Only.names()
+	if j.Only.isWhole() || len(names) == 0 {
 		return nil
 	}
-	names := slices.Sorted(maps.Keys(j.Only))
 	for _, name := range names {
 		original, err1 := j.source.lookup(ctx, from, name)
 		old, err2 := j.target.lookup(ctx, to, name)
@@ -224,19 +270,19 @@ func (j *Job) isMine(dir *node) bool {
 	return j.Shares <= 1 || xxh3.HashString(dir.path())%uint64(j.Shares) == uint64(j.Share)
 }
 
-func (j *Job) isExcluded(name string) bool {
-	return slices.ContainsFunc(j.Exclude, func(pattern string) bool {
-		matches, _ := path.Match(pattern, name) // A bad pattern matches nothing.
-		return matches
-	})
-}
-
 // fail reports a name, unless the whole job has been ended.
 func (j *Job) fail(ctx context.Context, n *node, err error) {
 	if ctx.Err() == nil {
+		j.untended.add(n)
 		if j.Counts.Failed.Add(1); j.Failed != nil {
 			j.Failed(n.path(), err)
 		}
+	}
+}
+
+func (j *Job) pass(n *node, why string) {
+	if j.Passed != nil {
+		j.Passed(n.path(), why)
 	}
 }
 
@@ -257,32 +303,12 @@ func (j *Job) note(action Action, n *node) {
 	}
 }
 
-// wanted returns what the copy of a node is to be: all that the user may give it, as with `cp -a`, and that the target can hold.
-func (j *Job) wanted(from *node) *node {
-	if j.user.Privileged() && from.ACL == "" && from.DefaultACL == "" && len(from.xattrs) == 0 {
-		return from
-	}
-	want := *from
-	want.UID, want.GID = j.user.UID, j.user.GID
-	j.user.Copies(&from.Attr, &want.Attr, nil)
-	if !j.keepsACLs || !want.ACL.Fits() {
-		want.Narrow()
-	}
-	if !j.keepsACLs || !want.DefaultACL.Fits() {
-		want.DefaultACL = ""
-	}
-	if !fsop.XattrsFit(want.xattrs) {
-		want.xattrs = nil
-	}
-	return &want
-}
-
 // count notes that a name has been checked, and what its copy must do without.
 func (j *Job) count(ctx context.Context, from, want *node) {
 	if j.Counts.Checked.Add(1); !want.hasOwnersOf(from) {
 		j.Counts.Disowned.Add(1)
 	}
-	if _, importing := j.source.(*local); importing && (from.Mtime == math.MinInt64 || from.Mtime == math.MaxInt64) {
+	if !j.exports() && (from.Mtime == math.MinInt64 || from.Mtime == math.MaxInt64) {
 		j.fail(ctx, from, errors.New("its modification time is outside the years 1678 to 2262, so its copy has another: give it a new one with touch"))
 	}
 	if len(want.xattrs) < len(from.xattrs) {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -17,8 +16,6 @@ import (
 type links struct {
 	mu      sync.Mutex
 	waiting map[linkedFile]names
-	// originals has, for some files of the target, the id of the one file whose copy each may be.
-	originals sync.Map
 }
 
 // linkedFile tells a file from a later one that has got its number.
@@ -65,59 +62,66 @@ func (j *Job) finishLinks(ctx context.Context, from, to *node) {
 	}
 }
 
-// findOtherNames lists the source's folders until it has all the names that the waiting files lack. It describes no file.
-func (j *Job) findOtherNames(ctx context.Context, top *node) (_ Selection, doubtful bool) {
-	var unlisted atomic.Bool
-	var lacking atomic.Int64
-	known, found := map[fileID]names{}, Selection{}
-	for file, all := range j.links.waiting {
-		known[file.fileID] = all
-		for _, e := range all {
-			lacking.Add(int64(e.from.Nlink) - int64(len(all)))
-			break
-		}
-	}
-	var tasks sync.WaitGroup
-	var search func(dir *node)
-	search = func(dir *node) {
-		entries, err := j.source.list(ctx, dir)
-		if err != nil { // No name is copied from where it cannot be listed.
-			unlisted.Store(true)
-		}
-		for _, n := range entries {
-			switch all := known[n.id()]; {
-			case lacking.Load() <= 0 || j.isExcluded(n.name):
-			case n.IsDir():
-				j.descend(&tasks, func() { search(n) })
-			case all != nil && all[n.path()] == nil:
-				j.links.mu.Lock()
-				found.with(n.path())
-				j.links.mu.Unlock()
-				lacking.Add(-1)
-			}
-		}
-	}
-	search(top)
-	tasks.Wait()
-	return found, unlisted.Load()
-}
-
-// copyLinked copies a file under one name, and links the others to that. All shares pick the same name, so they agree on the copy.
+// copyLinked makes the names of one file one file in the target. Other shares may be doing the same, so a share that has changed
+// anything looks at all the names again. The last to do so sees how they end.
 func (j *Job) copyLinked(ctx context.Context, all names) {
-	var left []*entry
+	var entries []*entry
 	for _, path := range slices.Sorted(maps.Keys(all)) {
-		left = append(left, all[path])
+		entries = append(entries, all[path])
 		defer j.release(ctx, all[path].folder)
 	}
-	for len(left) > 0 {
-		mayStay := j.links.judge(left)
+	first, contested := entries[0], j.Shares > 1 && !j.DryRun
+	if contested && !areJoined(entries) && !j.findAllAgain(ctx, entries) {
+		return
+	}
+	mayStay := j.judge(entries)
+	if areJoined(entries) && mayStay(first) && first.old.hasAttrsOf(first.want) && !j.doubts(first) {
+		return
+	}
+	for try := 1; j.join(ctx, slices.Clone(entries), mayStay) && contested; try++ {
+		if !j.findAllAgain(ctx, entries) || areJoined(entries) {
+			return
+		} else if try == j.Shares+mostTries {
+			j.fail(ctx, first.from, errors.New("the names of its copy keep changing"))
+			return
+		}
+		// No share puts anything but a right copy under the first name, so they all follow that from now on.
+		mayStay = func(e *entry) bool { return e == first && e.old != nil && e.old.looksLike(e.from) }
+	}
+}
+
+func areJoined(entries []*entry) bool {
+	return !slices.ContainsFunc(entries, func(e *entry) bool { return e.old == nil || e.old.id() != entries[0].old.id() })
+}
+
+func (j *Job) findAllAgain(ctx context.Context, entries []*entry) (ok bool) {
+	together(entries, func(e *entry) { e.err = j.findOldAgain(ctx, e) })
+	at := slices.IndexFunc(entries, func(e *entry) bool { return e.err != nil })
+	if at >= 0 {
+		j.fail(ctx, entries[at].from, entries[at].err)
+	}
+	return at < 0
+}
+
+// join copies a file under one name, and links the others to that.
+func (j *Job) join(ctx context.Context, left []*entry, mayStay func(*entry) bool) (ok bool) {
+	for ok = true; len(left) > 0; {
 		at := max(slices.IndexFunc(left, mayStay), 0)
 		first := left[at]
-		if left = slices.Delete(left, at, at+1); j.copy(ctx, first, func() bool { return mayStay(first) }) {
-			together(left, func(e *entry) { e.err = j.link(ctx, e, first.old) })
-			left = slices.DeleteFunc(left, func(e *entry) bool { return !j.mustStayApart(ctx, e, first) })
+		if left = slices.Delete(left, at, at+1); !j.copy(ctx, first, func() bool { return mayStay(first) }) {
+			ok = false
+			continue
 		}
+		together(left, func(e *entry) {
+			if e.err = j.link(ctx, e, first.old); j.Shares > 1 && isGone(e.err) { // Another share has replaced the file.
+				e.err = nil
+			}
+		})
+		j.vouch(ctx, first)
+		ok = ok && !slices.ContainsFunc(left, func(e *entry) bool { return e.err != nil })
+		left = slices.DeleteFunc(left, func(e *entry) bool { return !j.mustStayApart(ctx, e, first) })
 	}
+	return ok
 }
 
 // mustStayApart reports a link that has failed, and whether the name can have a copy of its own instead.
@@ -131,8 +135,9 @@ func (j *Job) mustStayApart(ctx context.Context, e, first *entry) bool {
 	return apart
 }
 
-// judge returns seemsCopied for the names of one file. An old file that has other names too may stay for only one original.
-func (l *links) judge(entries []*entry) func(*entry) bool {
+// judge returns seemsCopied for the names of one file. An old file that has any other name may be the copy of another original
+// too, so it cannot stay. One that has come since the last look is another share's copy.
+func (j *Job) judge(entries []*entry) func(*entry) bool {
 	seen := map[fileID]uint32{}
 	for _, e := range entries {
 		if e.old != nil {
@@ -140,11 +145,7 @@ func (l *links) judge(entries []*entry) func(*entry) bool {
 		}
 	}
 	return func(e *entry) bool {
-		if !e.seemsCopied() || seen[e.old.id()] >= e.old.Nlink {
-			return e.seemsCopied()
-		}
-		original, _ := l.originals.LoadOrStore(e.old.id(), e.from.id())
-		return original == e.from.id()
+		return e.old != nil && e.old.looksLike(e.from) && (seen[e.old.id()] >= e.old.Nlink || j.Shares > 1 && seen[e.old.id()] == 0)
 	}
 }
 
@@ -155,7 +156,7 @@ func (j *Job) link(ctx context.Context, e *entry, file *node) error {
 		}
 		err := j.makeWay(ctx, e)
 		if err == nil {
-			err = j.target.link(ctx, e.place(), file)
+			err = j.target.link(ctx, j.placeOf(ctx, e), file)
 		}
 		if err == nil {
 			j.note(Linked, e.from)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,9 +9,11 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -30,6 +33,12 @@ type local struct {
 	// needsACLs refuses a file system that may hide ACLs. showsACLs has the verdict on each device.
 	needsACLs bool
 	showsACLs sync.Map
+
+	// partials is set for a target.
+	partials partials
+	// renaming joins a look at a name with the rename to it. A folder's number picks the lock.
+	renaming  [foldersAtOnce]sync.Mutex
+	hasMarked atomic.Bool
 }
 
 func openLocal(folder string, user fsop.User) (*local, *node, error) {
@@ -55,10 +64,22 @@ var procFDs = sync.OnceValue(func() string {
 // pathOf is for the calls that take no descriptor, or none that was opened with O_PATH.
 func pathOf(fd int) string { return procFDs() + strconv.Itoa(fd) }
 
+// reach calls use with a descriptor and a name that lead to a node. A folder is reached through its own handle, so that its
+// attributes and its entries are of one inode, also if something is mounted there meanwhile. Only then is the name to be followed.
+func (l *local) reach(n *node, use func(dir int, name string, follow bool) error) error {
+	if n.IsDir() {
+		return l.in(n, func(fd int) error { return use(fd, pathOf(fd), true) })
+	}
+	return l.at(n, func(dir int, name string) error { return use(dir, name, false) })
+}
+
 // openToRead leaves the access time alone, if the user may ask for that.
 func (l *local) openToRead(n *node, flags int) (fd int, err error) {
-	flags |= unix.O_RDONLY | unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
-	err = l.at(n, func(dir int, name string) (err error) {
+	flags |= unix.O_RDONLY | unix.O_NONBLOCK | unix.O_CLOEXEC
+	err = l.reach(n, func(dir int, name string, follow bool) (err error) {
+		if !follow {
+			flags |= unix.O_NOFOLLOW
+		}
 		if fd, err = unix.Openat(dir, name, flags|unix.O_NOATIME, 0); errors.Is(err, syscall.EPERM) {
 			fd, err = unix.Openat(dir, name, flags, 0)
 		}
@@ -77,8 +98,8 @@ func (l *local) list(ctx context.Context, dir *node) (nodes []*node, _ error) {
 		return nil, err
 	}
 	defer unix.Close(fd)
-	var self unix.Stat_t
-	if err := uninterrupted(func() error { return unix.Fstat(fd, &self) }); err != nil {
+	var self node // A network mount drops the entries that it has kept if this shows a change.
+	if err := uninterrupted(func() error { return self.stat(fd, "") }); err != nil {
 		return nil, err
 	}
 	buf := buffers.Get().(*[fsop.MaxIO]byte)
@@ -97,10 +118,10 @@ func (l *local) list(ctx context.Context, dir *node) (nodes []*node, _ error) {
 			if rest = rest[len(entry):]; name == "." || name == ".." {
 				continue
 			}
-			n := &node{parent: dir, name: name, device: self.Dev}
+			n := &node{parent: dir, name: name, device: self.device}
 			n.Ino, n.Mode = ident.Ino(binary.NativeEndian.Uint64(entry)), uint32(entry[unsafe.Offsetof(layout.Type)])<<12
 			if nodes = append(nodes, n); n.Mode == unix.DT_UNKNOWN {
-				_ = l.at(n, n.stat) // describe meets any error again.
+				_ = l.at(n, n.stat) // It then has no type, so whoever needs that describes it.
 			}
 		}
 	}
@@ -121,51 +142,61 @@ func (l *local) lookup(_ context.Context, dir *node, name string) (found *node, 
 	return found, err
 }
 
+func (*local) mayFoldNames() bool { return true }
+
+// stat has a network mount ask its server. What it has kept may be a minute old.
 func (n *node) stat(dir int, name string) error {
-	var s unix.Stat_t
-	if err := unix.Fstatat(dir, name, &s, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH); err != nil {
+	var s unix.Statx_t
+	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &s); err != nil {
 		return err
 	}
-	n.device, n.stated, n.Attr = s.Dev, true, fsop.Attr{
-		Ino: ident.Ino(s.Ino), Mode: s.Mode, Nlink: uint32(s.Nlink), UID: s.Uid, GID: s.Gid,
-		Atime: timeOf(s.Atim), Mtime: timeOf(s.Mtim), Ctime: timeOf(s.Ctim),
+	n.device, n.stated, n.Attr = unix.Mkdev(s.Dev_major, s.Dev_minor), true, fsop.Attr{
+		Ino: ident.Ino(s.Ino), Mode: uint32(s.Mode), Nlink: s.Nlink, UID: s.Uid, GID: s.Gid,
+		Atime: timeOf(s.Atime), Mtime: timeOf(s.Mtime), Ctime: timeOf(s.Ctime),
 	}
+	// No program chooses a change time, so a round one shows the file system's step.
+	n.timeStep = timeSteps[slices.IndexFunc(timeSteps[:], func(step fsop.Time) bool { return n.Ctime%step == 0 && n.Mtime%step == 0 })]
 	switch n.Type() {
 	case syscall.S_IFREG:
-		n.Size, n.Allocated = uint64(s.Size), uint64(s.Blocks)*512
+		n.Size, n.Allocated = s.Size, s.Blocks*512
 	case syscall.S_IFCHR, syscall.S_IFBLK:
-		n.Rdev = uint32(s.Rdev)
+		n.Rdev = uint32(unix.Mkdev(s.Rdev_major, s.Rdev_minor))
+	case syscall.S_IFLNK:
+		n.SetPermissions(0o777) // Linux heeds no other, and can give it no other.
 	}
 	return nil
 }
 
 // timeOf clamps to the years 1678 to 2262.
-func timeOf(t unix.Timespec) fsop.Time {
-	return fsop.Time(time.Unix(min(max(t.Sec, math.MinInt64/2), math.MaxInt64/2), t.Nsec).Sub(time.Unix(0, 0)))
+func timeOf(t unix.StatxTimestamp) fsop.Time {
+	return fsop.Time(time.Unix(min(max(t.Sec, math.MinInt64/2), math.MaxInt64/2), int64(t.Nsec)).Sub(time.Unix(0, 0)))
 }
 
 func (l *local) describe(_ context.Context, n *node) error {
+	if !n.stated && !n.IsDir() {
+		if err := l.at(n, n.stat); err != nil {
+			return err
+		}
+	}
 	buf := buffers.Get().(*[fsop.MaxIO]byte)
 	defer buffers.Put(buf)
-	return l.at(n, func(dir int, name string) error {
-		if !n.stated {
-			if err := n.stat(dir, name); err != nil {
+	return l.reach(n, func(dir int, name string, follow bool) error {
+		if follow {
+			if err := n.stat(dir, ""); err != nil {
 				return err
 			}
+			return cmp.Or(l.checkShowsACLs(n.device, name), l.readXattrs(n, name, unix.Listxattr, unix.Getxattr, buf))
 		}
-		path := pathOf(dir) + "/" + name
 		if n.Type() == syscall.S_IFLNK {
 			size, err := unix.Readlinkat(dir, name, buf[:])
-			if err != nil {
+			if errors.Is(err, syscall.EINVAL) { // Something else has taken its name.
+				return syscall.ESTALE
+			} else if err != nil {
 				return err
 			}
 			n.Target, n.Size = string(buf[:size]), uint64(size)
-		} else if l.needsACLs && n.IsDir() {
-			if err := l.checkShowsACLs(n.device, path); err != nil {
-				return err
-			}
 		}
-		return l.readXattrs(n, path, buf[:fsop.MaxXattrValue])
+		return l.readXattrs(n, pathOf(dir)+"/"+name, unix.Llistxattr, unix.Lgetxattr, buf)
 	})
 }
 
@@ -173,9 +204,12 @@ var errHidesACLs = errors.New("its file system does not show POSIX ACLs, so a mo
 	"Read the tree on that server, or through NFS 3 without noacl. If the modes say everything, add --trust-modes")
 
 func (l *local) checkShowsACLs(device uint64, path string) error {
+	if !l.needsACLs {
+		return nil
+	}
 	shows, known := l.showsACLs.Load(device)
 	if !known {
-		_, err := unix.Lgetxattr(path, fsop.AccessACLName, nil)
+		_, err := unix.Getxattr(path, fsop.AccessACLName, nil)
 		if shows = !errors.Is(err, syscall.EOPNOTSUPP); shows == true && err != nil && !errors.Is(err, syscall.ENODATA) {
 			return err
 		}
@@ -187,11 +221,12 @@ func (l *local) checkShowsACLs(device uint64, path string) error {
 	return nil
 }
 
-func (l *local) readXattrs(n *node, path string, buf []byte) error {
+func (l *local) readXattrs(n *node, path string, list func(string, []byte) (int, error), get func(string, string, []byte) (int, error), room *[fsop.MaxIO]byte) error {
+	buf := room[:fsop.MaxXattrValue]
 	n.xattrs, n.ACL, n.DefaultACL = nil, "", ""
-	size, err := unix.Llistxattr(path, nil) // With a buffer, the kernel would allocate one as large.
+	size, err := list(path, nil) // With a buffer, the kernel would allocate one as large.
 	if err == nil && size > 0 {
-		size, err = unix.Llistxattr(path, buf)
+		size, err = list(path, buf)
 	}
 	if errors.Is(err, syscall.EOPNOTSUPP) {
 		return nil
@@ -199,11 +234,15 @@ func (l *local) readXattrs(n *node, path string, buf []byte) error {
 		return err
 	}
 	for name := range strings.SplitSeq(string(buf[:size]), "\x00") {
-		if !fsop.IsACLName(name) && !carries(&l.user, name) {
+		if l.needsACLs && !fsop.IsACLName(name) && strings.HasPrefix(name, "system.") && strings.Contains(name, "acl") {
+			return errHidesACLs // It has another kind, such as system.nfs4_acl.
+		} else if !fsop.IsACLName(name) && !carries(&l.user, name) {
 			continue
 		}
-		size, err := unix.Lgetxattr(path, name, buf)
+		size, err := get(path, name, buf)
 		switch {
+		case errors.Is(err, syscall.ENODATA): // It has just been removed.
+			continue
 		case err != nil:
 		case name == fsop.AccessACLName:
 			var acl fsop.ACL
@@ -228,6 +267,8 @@ func (*local) expect(context.Context, []*node) {}
 type localFile struct {
 	fd   int
 	file *node
+	// isCopy is set in a target, where other shares move a file's change time, or put an equal copy in its place.
+	isCopy bool
 }
 
 // A file system's clock moves in ticks of at most fineTick, or of coarseTick if it keeps whole seconds.
@@ -239,13 +280,33 @@ func (l *local) open(ctx context.Context, file *node) (contents, error) {
 	if file.Ctime%fsop.Time(time.Second) == 0 {
 		tick = coarseTick
 	}
-	if age.Abs() < tick {
+	isCopy := l.partials != partials{}
+	if age.Abs() < tick && !isCopy {
 		if err := clock.Sleep(ctx, tick); err != nil {
 			return nil, err
 		}
 	}
 	fd, err := l.openToRead(file, 0)
-	return localFile{fd, file}, err
+	opened := localFile{fd, file, isCopy}
+	if err == nil && !isCopy {
+		file.unsettled = opened.hasWriter()
+		// A write stamps the file before it copies its bytes, and a read need not wait for it. This seek takes the inode's lock, which
+		// the write holds. The reads meet any error again.
+		_, _ = opened.seek(ctx, 0, false)
+	}
+	return opened, err
+}
+
+// hasWriter reports whether a program on this machine is known to have the file open for writing, or mapped so. The kernel then
+// refuses a read lease. NFS and SMB refuse one for other reasons too.
+func (f localFile) hasWriter() bool {
+	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETLEASE, unix.F_UNLCK) // Otherwise the close ends it.
+	}
+	var fs unix.Statfs_t
+	return errors.Is(err, syscall.EAGAIN) &&
+		(unix.Fstatfs(f.fd, &fs) != nil || !slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(fs.Type)))
 }
 
 func (f localFile) seek(_ context.Context, offset uint64, hole bool) (uint64, error) {
@@ -279,7 +340,7 @@ func (f localFile) read(_ context.Context, buf []byte, offset uint64) error {
 func (f localFile) check(context.Context) error {
 	var now node
 	err := uninterrupted(func() error { return now.stat(f.fd, "") })
-	if err == nil && (now.id() != f.file.id() || now.Ctime != f.file.Ctime || !now.looksLike(f.file)) {
+	if err == nil && (!now.looksLike(f.file) || !f.isCopy && (now.id() != f.file.id() || now.Ctime != f.file.Ctime)) {
 		return errChanged
 	}
 	return err

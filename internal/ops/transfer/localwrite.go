@@ -4,47 +4,58 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// partialPrefix begins the name under which an export writes a file. The next export removes any that it finds.
-const partialPrefix = ".shoal-partial-"
-
 // zeros is the least that becomes a hole. The cluster knows a hole only at the end of a chunk, and reads any other as zeros.
 var zeros [32 << 10]byte
 
 func (l *local) mkdir(ctx context.Context, at place, _ bool) (*node, error) {
 	made := &node{parent: at.dir, name: at.name}
-	if err := l.at(made, func(dir int, name string) error { return unix.Mkdirat(dir, name, 0o700) }); err != nil {
+	if err := l.at(made, func(dir int, name string) error { return unix.Mkdirat(dir, name, unfilledMode) }); err != nil {
 		return nil, err
 	}
 	return made, l.describe(ctx, made)
 }
 
-// publish has build make something under a partial name, and then renames that.
+// publish has build make something under a partial name, and then renames that. It fails with EEXIST unless the name still stands
+// for what it did: another share may have made the same file, or the file system may take another name for this one.
 func (l *local) publish(at place, build func(dir int, partial *node) error) (*node, error) {
-	made := &node{parent: at.dir, name: partialPrefix + rand.Text()}
-	return made, l.at(made, func(dir int, partial string) error {
-		made.name = partial
+	made := &node{parent: at.dir}
+	return made, l.in(at.dir, func(dir int) error {
+		partial := l.partials.next()
+		*made = node{parent: at.dir, name: partial}
 		err := build(dir, made)
 		if err == nil {
-			err = unix.Renameat(dir, partial, dir, at.name)
+			err = l.rename(dir, partial, at)
 		}
 		if made.name = at.name; err != nil {
-			_ = unix.Unlinkat(dir, partial, 0) // It may not have been made.
+			at.discard(&node{parent: at.dir, name: partial})
 		}
 		return err
 	})
+}
+
+// rename looks first, since NFS and many FUSE file systems lack RENAME_NOREPLACE.
+func (l *local) rename(dir int, partial string, at place) error {
+	lock := &l.renaming[uint64(at.dir.Ino)%foldersAtOnce]
+	lock.Lock()
+	defer lock.Unlock()
+	var now node
+	if err := now.stat(dir, at.name); err == nil && (at.old == nil || at.old.id() != now.id()) {
+		return syscall.EEXIST
+	} else if err != nil && !isGone(err) {
+		return err
+	}
+	return unix.Renameat(dir, partial, dir, at.name)
 }
 
 func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*node, error) {
@@ -70,24 +81,15 @@ func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*n
 		if errors.Is(err, errLacksXattr) {
 			lacks, err = err, nil
 		}
+		if err == nil {
+			err = made.stat(dir, made.name)
+		}
 		if err == nil && from != nil { // Otherwise a power cut could keep its size and its time, and lose its bytes.
 			err = file.Sync()
-		}
-		if err == nil && want.Nlink > 1 {
-			err = l.checkUnmoved(ctx, at)
 		}
 		return err
 	})
 	return made, cmp.Or(err, lacks)
-}
-
-// checkUnmoved fails with ESTALE if another share has made the same file meanwhile, to which it may have added links.
-func (l *local) checkUnmoved(ctx context.Context, at place) error {
-	now, err := l.lookup(ctx, at.dir, at.name)
-	if now != nil && (at.old == nil || at.old.id() != now.id()) {
-		return syscall.ESTALE
-	}
-	return err
 }
 
 func writeFile(ctx context.Context, dir int, name string, from *reader) (*os.File, error) {
@@ -136,13 +138,13 @@ func (l *local) link(_ context.Context, at place, file *node) error {
 		return link(dir, made.name)
 	})
 	if err == nil { // A rename does nothing if another share has just made the same link.
-		_ = l.at(&partial, func(dir int, name string) error { return unix.Unlinkat(dir, name, 0) })
+		at.discard(&partial)
 	}
 	return err
 }
 
-// restate takes several calls. A copy that is killed among them grants no more than before or after, and a repeat sees that it differs.
-func (l *local) restate(_ context.Context, have, want *node) error {
+// pinned calls use with a descriptor of a node, and with that as it is now. It fails with ESTALE if another has taken its name.
+func (l *local) pinned(have *node, use func(fd int, now *node) error) error {
 	return l.at(have, func(dir int, name string) error {
 		fd, err := unix.Openat(dir, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 		if err != nil {
@@ -154,25 +156,19 @@ func (l *local) restate(_ context.Context, have, want *node) error {
 			return cmp.Or[error](err, syscall.ESTALE)
 		}
 		now.ACL, now.DefaultACL = have.ACL, have.DefaultACL
-		if err = setRights(pathOf(fd), &now, want); err != nil && !errors.Is(err, errLacksXattr) {
-			return err
-		}
-		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{markedAtime(want), unix.NsecToTimespec(int64(want.Mtime))}), err)
+		return use(fd, &now)
 	})
 }
 
-// markedAtime is the access time of a local copy, whose nanoseconds hold its original's fingerprint. That is the only room that
-// comparisons of trees pass over. If a reader or a coarse file system wipes it out, the next job only compares the bytes.
-func markedAtime(original *node) unix.Timespec {
-	at := unix.NsecToTimespec(int64(original.Atime))
-	if original.hasBytes() {
-		at.Nsec = 1 + int64(original.fingerprint()%uint64(time.Second-1))
-	}
-	return at
-}
-
-func (*local) vouches(copied, original *node) bool {
-	return unix.NsecToTimespec(int64(copied.Atime)) == markedAtime(original)
+// restate takes several calls. A copy that is killed among them grants no more than before or after, and a repeat sees that it differs.
+func (l *local) restate(_ context.Context, have, want *node) error {
+	return l.pinned(have, func(fd int, now *node) error {
+		err := setRights(pathOf(fd), now, want)
+		if err != nil && !errors.Is(err, errLacksXattr) {
+			return err
+		}
+		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), unix.NsecToTimespec(int64(want.Mtime))}), err)
+	})
 }
 
 // errLacksXattr means that all else has been done.
@@ -189,7 +185,7 @@ func setRights(path string, have, want *node) error {
 	if have.hasOwnersOf(want) && have.hasXattrsOf(want) {
 		return chmod(want.Mode)
 	}
-	if err := chmod(have.Mode&0o100 | 0o600); err != nil {
+	if err := chmod(have.Mode&unfilledMode | 0o600); err != nil {
 		return err
 	}
 	for _, x := range have.xattrsWithACLs() {
@@ -223,7 +219,11 @@ func (l *local) remove(_ context.Context, n *node) error {
 	if n.IsDir() {
 		flags = unix.AT_REMOVEDIR
 	}
-	return l.at(n, func(dir int, name string) error { return unix.Unlinkat(dir, name, flags) })
+	err := l.at(n, func(dir int, name string) error { return unix.Unlinkat(dir, name, flags) })
+	if errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ENOTDIR) { // Something else has taken its name.
+		return syscall.ESTALE
+	}
+	return err
 }
 
 // sync makes the names and the attributes durable, as the bytes are already.

@@ -108,7 +108,7 @@ func TestListedPathsThatNeitherTreeHasAreCounted(t *testing.T) {
 		s.sh("touch kept removed")
 		s.in(plain)
 		s.sh("rm removed")
-		only, err := transfer.Select("/old", []string{"old/kept", "old/shot/frame", "kept ", "removed"})
+		only, err := transfer.Select("/old", []string{"old/kept", "old/shot/frame", "temporary", "removed"})
 		s.must(err)
 		if unknown := s.in(transfer.Options{Only: only, Delete: true}).Counts.Unknown.Load(); unknown != 3 {
 			t.Errorf("%d paths are unknown", unknown)
@@ -118,13 +118,8 @@ func TestListedPathsThatNeitherTreeHasAreCounted(t *testing.T) {
 
 func TestAListThatStartsAtAnotherFolderIsRefused(t *testing.T) {
 	withStudio(t, withACLs, func(s studio) {
-		listing := func(paths ...string) transfer.Options {
-			only, err := transfer.Select("/old", paths)
-			s.must(err)
-			return transfer.Options{Only: only, Delete: true}
-		}
 		s.sh("mkdir shot; touch removed shot/removed shot/frame")
-		astray := listing("old/shot/frame", "old/removed")
+		astray := s.listing("old/shot/frame", "old/removed")
 		for _, astray.DryRun = range []bool{true, false} {
 			in := newOutcome(astray).Import(s.ctx, s.mover, s.user, s.local("old"), "/show")
 			s.in(plain)
@@ -136,7 +131,7 @@ func TestAListThatStartsAtAnotherFolderIsRefused(t *testing.T) {
 		}
 		s.sh("rm removed shot/removed")
 		for _, paths := range [][]string{{"removed"}, {"shot/removed"}, {"shot/removed"}, {}} {
-			s.in(listing(paths...))
+			s.in(s.listing(paths...))
 		}
 		s.wantSame()
 	})

@@ -38,6 +38,11 @@ func reading(err error) error {
 	return readError{err}
 }
 
+func hasVanished(err error) bool {
+	failed, _ := errors.AsType[readError](err)
+	return isGone(failed.cause)
+}
+
 func isGone(err error) bool { return errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) }
 
 // reader passes on a file's bytes. Its methods succeed only if they were all of one version.

@@ -16,20 +16,24 @@ import (
 
 // side is one of a job's two trees: a local folder, or one in the cluster. No method follows a symbolic link.
 type side interface {
-	// list returns a folder's entries, each with at least its type and its id. With an error it returns those that it has got.
+	// list returns a folder's entries, each with its type unless that cannot be found out. With an error it returns those that it has got.
 	list(ctx context.Context, dir *node) ([]*node, error)
 	// lookup is list for one name. It returns nil if that is absent.
 	lookup(ctx context.Context, dir *node, name string) (*node, error)
+	// mayFoldNames reports whether lookup may answer with an entry of another spelling.
+	mayFoldNames() bool
 	// describe fills in the rest of a node.
 	describe(ctx context.Context, n *node) error
 	// expect says that some files of one folder are about to be read.
 	expect(ctx context.Context, files []*node)
 	open(ctx context.Context, file *node) (contents, error)
 
-	// vouches reports whether put or restate has marked a file as the copy of just this version of an original.
+	// vouches reports whether a file is marked as the copy of just this version of an original, and has not been written since.
 	vouches(copied, original *node) bool
+	// vouch marks it so. If that fails, the next job only compares the bytes.
+	vouch(ctx context.Context, copied, original *node)
 
-	// mkdir makes a folder that only the user may enter. near asks for it to be stored with the one above.
+	// mkdir makes a folder of unfilledMode. near asks for it to be stored with the one above.
 	mkdir(ctx context.Context, at place, near bool) (*node, error)
 	// put makes anything else. It gets its name only once it is whole and durable. from is nil if there are no bytes.
 	put(ctx context.Context, at place, want *node, from *reader) (*node, error)
@@ -61,6 +65,10 @@ type node struct {
 	// stated is set once the Inode is filled in. A local file's ACLs come later, with its xattrs.
 	stated bool
 	xattrs []fsop.Xattr // They are in order of name.
+	// timeStep is how coarsely its file system seems to keep times, or zero.
+	timeStep fsop.Time
+	// unsettled is set by open if a program has the file open for writing. Stores to a mapping may then move no time.
+	unsettled bool
 }
 
 // fileID tells inodes apart within one side.
@@ -89,26 +97,47 @@ type place struct {
 	dir  *node
 	name string
 	old  *node
+	// discard removes a partial name from the folder.
+	discard func(partial *node)
 }
 
-// looksLike reports whether two nodes seem to have the same contents.
+// looksLike reports whether a copy seems to have the contents of an original.
 func (n *node) looksLike(other *node) bool {
-	return n.Type() == other.Type() && n.Size == other.Size && n.Mtime == other.Mtime && n.Target == other.Target && n.Rdev == other.Rdev
+	return n.Type() == other.Type() && n.Size == other.Size && n.hasTimeOf(other) && n.Target == other.Target && n.Rdev == other.Rdev
+}
+
+// timeSteps are those of FAT, old file systems, exFAT, UDF, NTFS and SMB, and all others.
+var timeSteps = [...]fsop.Time{2e9, 1e9, 1e7, 1e3, 100, 1}
+
+func roundDown(t, step fsop.Time) fsop.Time { return t - (t%step+step)%step }
+
+// hasTimeOf reports whether a copy has an original's modification time, as nearly as it can.
+func (n *node) hasTimeOf(other *node) bool {
+	return n.Mtime == roundDown(other.Mtime, max(n.timeStep, 1))
 }
 
 // fingerprint tells a file from others, and from itself after any change. No program can put a change time back. The device is
-// left out, since each machine numbers those itself. It is zero for just the nodes that have no bytes.
+// left out, since each machine numbers those itself. It is zero for a node that has no bytes, or is unsettled.
 func (n *node) fingerprint() uint64 {
-	if !n.hasBytes() {
+	if !n.hasBytes() || n.unsettled {
 		return 0
 	}
-	var words [16]byte
-	binary.LittleEndian.PutUint64(words[:], uint64(n.Ino))
-	binary.LittleEndian.PutUint64(words[8:], uint64(n.Ctime))
-	return max(xxh3.Hash(words[:]), 1)
+	return max(hashWords(uint64(n.Ino), uint64(n.Ctime)), 1)
+}
+
+func hashWords(words ...uint64) uint64 {
+	packed := make([]byte, 0, 24)
+	for _, word := range words {
+		packed = binary.LittleEndian.AppendUint64(packed, word)
+	}
+	return xxh3.Hash(packed)
 }
 
 func (n *node) hasOwnersOf(other *node) bool { return n.UID == other.UID && n.GID == other.GID }
+
+func (n *node) hasRightsOf(other *node) bool {
+	return n.Mode == other.Mode && n.hasOwnersOf(other) && n.ACL == other.ACL
+}
 
 func (n *node) hasXattrsOf(other *node) bool {
 	return n.ACL == other.ACL && n.DefaultACL == other.DefaultACL &&
@@ -116,7 +145,7 @@ func (n *node) hasXattrsOf(other *node) bool {
 }
 
 func (n *node) hasAttrsOf(other *node) bool {
-	return n.Mode == other.Mode && n.Mtime == other.Mtime && n.hasOwnersOf(other) && n.hasXattrsOf(other)
+	return n.Mode == other.Mode && n.hasTimeOf(other) && n.hasOwnersOf(other) && n.hasXattrsOf(other)
 }
 
 // xattrsWithACLs returns both in order of name.
@@ -127,9 +156,12 @@ func sortXattrs(xattrs []fsop.Xattr) []fsop.Xattr {
 	return xattrs
 }
 
-// carries reports whether a job copies an extended attribute. SELinux labels belong to a machine's policy, and the other
-// namespaces to one kind of file system.
+// uncarried has a label that belongs to a machine's policy, a signature of one inode, and the twins under which XFS shows root
+// each ACL again. Setting such a twin would bring back an ACL that has been changed since.
+var uncarried = []string{"security.selinux", "security.evm", "trusted.SGI_ACL_FILE", "trusted.SGI_ACL_DEFAULT"}
+
+// carries reports whether a job copies an extended attribute. The other namespaces belong to one kind of file system.
 func carries(user *fsop.User, name string) bool {
 	space, _, _ := strings.Cut(name, ".")
-	return space == "user" || user.Privileged() && (space == "trusted" || space == "security" && name != "security.selinux")
+	return space == "user" || user.Privileged() && (space == "trusted" || space == "security") && !slices.Contains(uncarried, name)
 }

@@ -41,6 +41,7 @@ type studio struct {
 	user   fsop.User
 	mover  *fsclient.Client
 	worker *client.FS
+	quirks transfer.Quirks
 }
 
 func (s studio) must(errs ...error) {
@@ -49,10 +50,22 @@ func (s studio) must(errs ...error) {
 	}
 }
 
-func withStudio(t *testing.T, policy config.PolicyChange, script func(studio)) {
+func needRootAndRsync(t *testing.T) {
 	if _, err := exec.LookPath("rsync"); err != nil || os.Geteuid() != 0 {
 		t.Skip("it needs root and rsync")
 	}
+}
+
+// localStudio has no cluster, and runs in real time.
+func localStudio(t *testing.T) studio {
+	needRootAndRsync(t)
+	s := studio{T: t, ctx: t.Context(), dir: t.TempDir()}
+	s.must(os.Mkdir(s.local("old"), 0o755), os.Mkdir(s.local("out"), 0o755))
+	return s
+}
+
+func withStudio(t *testing.T, policy config.PolicyChange, script func(studio)) {
+	needRootAndRsync(t)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
@@ -133,8 +146,8 @@ func aclFor(users int) string {
 // outcome is what a job has reported.
 type outcome struct {
 	*transfer.Job
-	changed []string
-	failed  map[string]error
+	changed, passed []string
+	failed          map[string]error
 }
 
 func newOutcome(options transfer.Options) *outcome {
@@ -146,6 +159,11 @@ func newOutcome(options transfer.Options) *outcome {
 		if o.changed = append(o.changed, fmt.Sprint(did, " ", path)); options.Changed != nil {
 			options.Changed(did, path)
 		}
+	}
+	o.Passed = func(path, _ string) {
+		mu.Lock()
+		defer mu.Unlock()
+		o.passed = append(o.passed, path)
 	}
 	o.Failed = func(path string, err error) {
 		mu.Lock()
@@ -166,13 +184,27 @@ func (s studio) wantFailures(o *outcome, err error, paths []string) *outcome {
 func (s studio) in(options transfer.Options, failing ...string) *outcome {
 	s.Helper()
 	o := newOutcome(options)
+	o.GiveSource(s.quirks)
 	return s.wantFailures(o, o.Import(s.ctx, s.mover, s.user, s.local("old"), "/show"), failing)
 }
 
 func (s studio) out(options transfer.Options, failing ...string) *outcome {
 	s.Helper()
 	o := newOutcome(options)
+	o.GiveSource(s.quirks)
 	return s.wantFailures(o, o.Export(s.ctx, s.mover, s.user, "/show", s.local("out")), failing)
+}
+
+func (s studio) copyLocally(options transfer.Options, failing ...string) *outcome {
+	s.Helper()
+	return s.copyBetween("old", "out", options, failing...)
+}
+
+func (s studio) copyBetween(from, to string, options transfer.Options, failing ...string) *outcome {
+	s.Helper()
+	o := newOutcome(options)
+	o.GiveSource(s.quirks)
+	return s.wantFailures(o, o.CopyLocally(s.ctx, s.local(from), s.local(to)), failing)
 }
 
 func (s studio) wantChanges(o *outcome, changes ...string) {
@@ -229,4 +261,11 @@ func (s studio) stat(path string) (fs.FileMode, *client.Attr) {
 	info, err := s.worker.Lstat("show/" + path)
 	s.must(err)
 	return info.Mode(), info.Sys().(*client.Attr)
+}
+
+// listing returns the options of a run that deletes, with a list.
+func (s studio) listing(paths ...string) transfer.Options {
+	only, err := transfer.Select("/old", paths)
+	s.must(err)
+	return transfer.Options{Only: only, Delete: true}
 }

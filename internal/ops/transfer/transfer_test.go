@@ -154,7 +154,7 @@ func TestBytesThatChangeUnderTheSameSizeAndTimeAreFound(t *testing.T) {
 		s.wantChanges(s.in(plain), "mend holes", "mend small")
 		s.out(plain)
 		s.sh(`cd ../out; rot() { touch -r $1 ../times; printf x | dd of=$1 bs=1 seek=$2 conv=notrunc; touch -r ../times $1; }; rot small 1; rot holes 5M`)
-		s.wantChanges(s.out(plain))
+		s.wantChanges(s.out(transfer.Options{DryRun: true}), "mend holes", "mend small")
 		s.wantChanges(s.out(transfer.Options{Verify: true, DryRun: true}), "mend holes", "mend small")
 		s.wantChanges(s.out(transfer.Options{Verify: true}), "mend holes", "mend small")
 		if compared := s.in(transfer.Options{Verify: true}).Counts.ComparedBytes.Load(); compared == 0 {
@@ -187,8 +187,9 @@ func TestNothingIsDeletedBelowAFolderThatWasNotWhollyListed(t *testing.T) {
 		s.must(os.Mkdir(s.local("old"), 0o755))
 		s.sh("mkdir -p cut/below whole; touch cut/unseen; cp -a . ../out; touch cut/below/new; cd ../out; touch cut/below/extra whole/extra whole/kept.tmp")
 		o := newOutcome(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}})
-		s.wantFailures(o, o.CopyCutShort(t.Context(), s.local("old"), s.local("out")), []string{"cut"})
-		if err := newOutcome(o.Options).CopyCutShort(t.Context(), t.TempDir(), s.local("out")); err == nil {
+		o.GiveSource(transfer.Quirks{CutShort: "cut"})
+		s.wantFailures(o, o.CopyLocally(t.Context(), s.local("old"), s.local("out")), []string{"cut"})
+		if err := newOutcome(o.Options).CopyLocally(t.Context(), t.TempDir(), s.local("out")); err == nil {
 			t.Error("an empty source may delete everything")
 		}
 		return s.sh("cd ../out; find . -type f | sort | xargs")
@@ -329,7 +330,7 @@ func killAtRandom(t *testing.T) (unwhole []string) {
 			kill()
 			unwhole = append(append(unwhole, s.unwhole(s.worker.FS(), "show")...), s.unwhole(os.DirFS(s.dir), "out")...)
 		}
-		s.sh("touch ../out/.shoal-partial-left")
+		s.sh("touch ../out/" + leftOver)
 		s.in(plain)
 		s.out(plain)
 		faults.Wait()

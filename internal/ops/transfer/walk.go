@@ -5,24 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-
-	"github.com/shoal-fs/shoal/internal/base/rule"
 )
-
-// RuleDeleteOnlyListed keeps a source that fails from being taken for one that has lost files.
-var RuleDeleteOnlyListed = rule.Declare("a transfer deletes nothing below a folder that it could not wholly list")
-
-// A folder's entries are described by one helper for each entriesPerHelper, up to mostHelpers.
-const entriesPerHelper, mostHelpers = 32, 32
 
 var (
 	errInsideItself = errors.New("one of the two trees is inside the other, through a mount")
-	errNotInSource  = errors.New("it is listed, but the source lacks it: --delete would remove its copy")
+	errFileInTheWay = errors.New("a file that is not listed is in the place of its copy: list the folder itself to replace that")
 )
 
 // folder is a folder of the source with its copy. That gets its attributes last, since each change of its entries sets its time.
@@ -30,38 +19,41 @@ type folder struct {
 	parent *folder
 	// to is nil until the copy has been found or made.
 	from, to *node
-	only     Selection
+	only     *Selection
 	walk     *sync.WaitGroup
 	// everyShare is set if the selected files are copied whichever share they are of.
 	everyShare bool
+	// counts is set if the folder is of this share, and this is its first visit.
+	counts bool
+	// adopted is set if the job is to open this old folder to more users, or one above it. It then sees to the files of every share
+	// there, since it cannot tell whether the others have.
+	adopted bool
 	// doubtful is set, before anything in it is copied, if this folder or one above could not be wholly listed.
 	doubtful      bool
 	made, entered bool
+	// differed is set if the copy's rights have been changed ahead of its entries.
+	differed bool
+	// crew is the group of the nearest set-group-id folder of the target, from this one up, or nil.
+	crew *uint32
+	// spelt has some names that the copy is known to spell just so.
+	spelt sync.Map
 	// clump is the highest folder whose shard the copy was made to share, or nil. clumped weighs those that share this one's.
 	clump   *folder
 	clumped atomic.Int64
 
 	// unfinished counts its own visit, and the entries that are being copied.
-	unfinished        atomic.Int64
-	changed, unlocked atomic.Bool
+	unfinished atomic.Int64
+	// changed is set if the copy's time may no longer be as to has it, and disturbed if its rights may not.
+	changed, disturbed atomic.Bool
 }
 
-// entry is a name in a folder. Either side may lack it.
-type entry struct {
-	folder    *folder
-	name      string
-	from, old *node
-	want      *node
-	err       error
-}
-
-func (e *entry) place() place { return place{e.folder.to, e.name, e.old} }
-
-// walk returns once it has copied everything but the files that wait in j.links.
+// walk returns once it has seen to everything but the files that wait in j.links.
 func (j *Job) walk(ctx context.Context, top *folder) {
-	top.walk = new(sync.WaitGroup)
+	top.walk, top.crew = new(sync.WaitGroup), j.crew
 	j.visit(ctx, top)
-	top.walk.Wait()
+	for top.walk.Wait(); j.startDeletions(ctx); {
+		top.walk.Wait()
+	}
 }
 
 // descend runs a task for a subfolder, or for a part of a folder. It never waits for a turn, so the walk goes deep before it goes wide.
@@ -90,35 +82,51 @@ func (j *Job) start(ctx context.Context, f *folder, task func()) {
 func (j *Job) visit(ctx context.Context, f *folder) {
 	f.unfinished.Add(1)
 	defer j.release(ctx, f)
-	entries, err := j.compare(ctx, f)
+	entries, err := j.pair(ctx, f)
 	if err != nil {
 		j.fail(ctx, f.from, err)
 		return
 	}
+	var present, absent []*entry
+	var unknown []string
+	for _, e := range entries {
+		if e.err != nil {
+			j.fail(ctx, &node{parent: f.from, name: e.name}, e.err)
+			continue
+		}
+		leadsOn := e.from == nil || j.checkLeadsOn(ctx, e)
+		switch {
+		case e.from != nil && (e.from.IsDir() || e.only().isWhole()):
+			present = append(present, e)
+		case !leadsOn || f.everyShare:
+		case !f.only.isWhole() && !j.Delete:
+			for _, end := range e.only().ends(&node{parent: f.from, name: e.name}) {
+				j.fail(ctx, end, errNotInSource)
+			}
+		case e.old != nil:
+			absent = append(absent, e)
+		case e.from != nil:
+			j.noteUnknown(ctx, nil, e.from, e.only(), e.only().names())
+		default:
+			unknown = append(unknown, e.name)
+		}
+	}
+	j.noteUnknown(ctx, f.from, f.to, f.only, unknown)
+	j.copyEntries(ctx, f, j.doom(f, present, absent))
+}
+
+// copyEntries starts on some entries that the source has.
+func (j *Job) copyEntries(ctx context.Context, f *folder, entries []*entry) {
 	var due []*entry
 	var below []*folder
 	for _, e := range entries {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case e.err != nil:
-			j.fail(ctx, &node{parent: f.from, name: e.name}, e.err)
-		case e.from == nil && f.only != nil && !j.Delete:
-			j.fail(ctx, &node{parent: f.from, name: e.name}, errNotInSource)
-		case e.from == nil && e.old == nil:
-			j.Counts.Unknown.Add(f.only[e.name].paths())
-		case e.from == nil:
-			if j.mayDelete(f) || strings.HasPrefix(e.name, partialPrefix) && !e.old.IsDir() {
-				j.start(ctx, f, func() { j.delete(ctx, f, e.old) })
-			}
-		case !e.from.IsDir():
-			if j.consider(ctx, e) {
-				due = append(due, e)
-			}
-		case j.isSameFolder(ctx, e.from, j.tops.to):
-			j.fail(ctx, e.from, errInsideItself)
-		default:
-			below = append(below, &folder{parent: f, from: e.from, to: e.old, only: f.only[e.name], walk: f.walk, everyShare: f.everyShare, doubtful: f.doubtful})
+		case e.from.IsDir():
+			below = append(below, &folder{parent: f, from: e.from, to: e.old, only: e.only(), walk: f.walk, everyShare: f.everyShare, doubtful: f.doubtful, adopted: f.adopted, crew: f.crew})
+		case j.consider(ctx, e):
+			due = append(due, e)
 		}
 	}
 	j.startCopies(ctx, f, due)
@@ -140,127 +148,7 @@ func (j *Job) isSameFolder(ctx context.Context, from, to *node) bool {
 	return from.name == to.name || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
 }
 
-func (j *Job) mayDelete(f *folder) bool {
-	return j.Delete && (!f.doubtful || !RuleDeleteOnlyListed.Kept())
-}
-
-// compare finds or makes a folder's copy, and returns the entries that concern this job, as both sides describe them. They are in
-// order of the source's inodes, which is about that of a disk's blocks, and of the cluster's packs.
-func (j *Job) compare(ctx context.Context, f *folder) ([]*entry, error) {
-	mine := f.everyShare || j.isMine(f.from)
-	entries := j.listSource(ctx, f)
-	size := len(entries)
-	if !mine {
-		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.err == nil && (e.from == nil || !e.from.IsDir()) })
-		if len(entries) == 0 {
-			return nil, nil
-		}
-	}
-	if err := j.makeFolder(ctx, f, size); err != nil {
-		return nil, err
-	}
-	listed := mine && f.only == nil
-	if !f.made {
-		var err error
-		if listed {
-			entries, err = j.addCopies(ctx, f, entries)
-		} else {
-			err = j.target.describe(ctx, f.to)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("its copy cannot be listed: %w", err)
-		}
-	}
-	f.entered = true
-	entries = slices.DeleteFunc(entries, func(e *entry) bool { return j.isExcluded(e.name) })
-	together(entries, func(e *entry) {
-		if e.err == nil && e.from != nil {
-			e.err = reading(cmp.Or(ctx.Err(), j.source.describe(ctx, e.from)))
-		}
-		if e.err == nil && !listed && !f.made {
-			e.old, e.err = j.target.lookup(ctx, f.to, e.name)
-		}
-		if e.err == nil && e.from != nil {
-			e.err = j.describeOld(ctx, e)
-		}
-	})
-	f.doubtful = f.doubtful || slices.ContainsFunc(entries, func(e *entry) bool { return errors.As(e.err, new(readError)) })
-	return entries, nil
-}
-
-func (j *Job) listSource(ctx context.Context, f *folder) (entries []*entry) {
-	if f.only != nil {
-		for _, name := range slices.Sorted(maps.Keys(f.only)) {
-			entries = append(entries, &entry{folder: f, name: name})
-		}
-		together(entries, func(e *entry) {
-			e.from, e.err = j.source.lookup(ctx, f.from, e.name)
-			e.err = reading(e.err)
-		})
-		return entries
-	}
-	originals, err := j.source.list(ctx, f.from)
-	if err != nil {
-		f.doubtful = true
-		j.fail(ctx, f.from, reading(err))
-	}
-	slices.SortFunc(originals, func(a, b *node) int { return cmp.Compare(a.Ino, b.Ino) })
-	for _, from := range originals {
-		entries = append(entries, &entry{folder: f, name: from.name, from: from})
-	}
-	return entries
-}
-
-// addCopies describes the folder's copy, and pairs its entries with those of the source.
-func (j *Job) addCopies(ctx context.Context, f *folder, entries []*entry) ([]*entry, error) {
-	var copies []*node
-	err := j.unlocking(ctx, f, func() (err error) {
-		copies, err = j.target.list(ctx, f.to)
-		return cmp.Or(err, j.target.describe(ctx, f.to))
-	})
-	byName := make(map[string]*entry, len(entries))
-	for _, e := range entries {
-		byName[e.name] = e
-	}
-	for _, old := range copies {
-		if e := byName[old.name]; e != nil {
-			e.old = old
-		} else {
-			entries = append(entries, &entry{folder: f, name: old.name, old: old})
-		}
-	}
-	return entries, err
-}
-
-// describeOld leaves a folder for its own visit, whose listing describes it.
-func (j *Job) describeOld(ctx context.Context, e *entry) error {
-	if e.old == nil || e.old.IsDir() {
-		return nil
-	}
-	err := j.target.describe(ctx, e.old)
-	if isGone(err) {
-		e.old, err = nil, nil
-	}
-	return err
-}
-
-// together calls do for each item, on several goroutines if they are many.
-func together[T any](items []T, do func(T)) {
-	var next atomic.Int64
-	work := func() {
-		for i := next.Add(1); i <= int64(len(items)); i = next.Add(1) {
-			do(items[i-1])
-		}
-	}
-	var helpers sync.WaitGroup
-	for range min(len(items)/entriesPerHelper, mostHelpers) {
-		helpers.Go(work)
-	}
-	work()
-	helpers.Wait()
-}
-
-// makeFolder makes a folder's copy unless it exists. Anything else under that name gives way.
+// makeFolder makes a folder's copy unless it exists. Anything else under that name gives way, if it is selected.
 func (j *Job) makeFolder(ctx context.Context, f *folder, entries int) error {
 	if f.to != nil && f.to.IsDir() {
 		return nil
@@ -272,11 +160,13 @@ func (j *Job) makeFolder(ctx context.Context, f *folder, entries int) error {
 		}
 		f.parent.changed.Store(true)
 		if e.old != nil {
-			if err := j.target.remove(ctx, e.old); err != nil {
+			if !j.Only.of(f.from).isWhole() {
+				return errFileInTheWay
+			} else if err := j.target.remove(ctx, e.old); err != nil {
 				return err
 			}
 		}
-		if f.to, err = j.target.mkdir(ctx, e.place(), f.joinClump(entries)); err == nil {
+		if f.to, err = j.target.mkdir(ctx, j.placeOf(ctx, e), f.joinClump(entries)); err == nil {
 			f.made = true
 			j.note(Copied, f.from)
 		}
@@ -309,16 +199,23 @@ func (j *Job) release(ctx context.Context, f *folder) {
 }
 
 // finish gives a folder's copy its attributes. Every share does so after its own changes there, so they need not know of each other.
+// But it leaves the folder to the share that has its files, if that has yet to open it.
 func (j *Job) finish(ctx context.Context, f *folder) (err error) {
-	have, want := f.to, j.wanted(f.from)
-	if !f.everyShare && j.isMine(f.from) {
+	have, want, mine := f.to, j.wanted(f, f.from, f.to), f.counts
+	if mine {
 		j.count(ctx, f.from, want)
 	}
-	differs := !have.hasAttrsOf(want)
-	if f.unlocked.Load() {
+	differs := f.differed || !have.hasAttrsOf(want)
+	if f.disturbed.Load() || !mine && opens(have, want) {
 		have, err = describeAgain(ctx, j.target, f.to)
 	}
-	if err == nil && (differs || f.changed.Load()) {
+	if err == nil && opens(have, want) {
+		if !mine && !f.disturbed.Load() && (f.parent == nil || j.Only.of(f.from.parent).reaches(f.from.name)) {
+			return nil
+		}
+		err = j.checkMayOpen(ctx, f)
+	}
+	if err == nil && (differs || f.changed.Load() || f.disturbed.Load()) {
 		err = j.target.restate(ctx, have, want)
 	}
 	if err == nil && differs && !f.made && !f.everyShare {

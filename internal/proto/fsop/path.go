@@ -3,6 +3,7 @@ package fsop
 import (
 	"fmt"
 	"path"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -11,6 +12,11 @@ import (
 
 // PrivatePrefix begins the name under which `shoal clone` builds a tree, and that to which `shoal rm` first moves one.
 const PrivatePrefix = ".shoal-job-"
+
+var privateName = regexp.MustCompile("^" + regexp.QuoteMeta(PrivatePrefix) + "[0-9a-f]{16}-[0-9a-f]{16}(-failed)?$")
+
+// IsPrivateName reports whether a name is such a one. Those that only begin in the same way are users'.
+func IsPrivateName(name string) bool { return privateName.MatchString(name) }
 
 // Resolve returns the entry at a path that an operator has given, from the tree's root. It follows no symbolic link.
 func Resolve(name string, lookup func(*LookupRequest) (*LookupReply, error)) (Entry, error) {

@@ -1,0 +1,101 @@
+package transfer_test
+
+import (
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/ops/transfer"
+)
+
+// changeMidway runs a script after the walk has listed "final", and before it lists "wip". It returns the copy's files.
+func changeMidway(t *testing.T, before, script string) (files string, o *outcome) {
+	s := localStudio(t)
+	s.sh("mkdir -p final wip/shot first; echo frame > wip/shot/frame; touch final/notes junk")
+	s.copyLocally(plain)
+	s.sh("rm junk; " + before)
+	listed := make(chan struct{})
+	noteListed := sync.OnceFunc(func() { close(listed) })
+	change := sync.OnceFunc(func() {
+		<-listed
+		s.sh(script)
+	})
+	o = newOutcome(transfer.Options{Delete: true})
+	o.GiveSource(transfer.Quirks{Before: func(_, path string) error {
+		switch path {
+		case "final/notes":
+			noteListed()
+		case "wip":
+			change()
+		}
+		return nil
+	}})
+	s.must(o.CopyLocally(s.ctx, s.local("old"), s.local("out")))
+	return strings.TrimSpace(s.sh("cd ../out; find * -type f ! -name notes | sort | xargs")), o
+}
+
+func TestWhatMovesBehindTheWalkKeepsItsCopy(t *testing.T) {
+	for _, c := range []struct{ before, midway string }{
+		{"", "mv wip/shot final"},
+		{"", "mv wip/shot/frame final/renamed"},
+		{"", "mv wip/shot final/renamed; echo more >> final/renamed/frame"},
+		{"", "mv wip/shot final; ln -s ../final/shot wip"},
+		{"mv wip/shot wip/earlier", "mv wip/earlier final"},
+	} {
+		if files, o := changeMidway(t, c.before, c.midway); files != "wip/shot/frame" || o.failed["wip/shot/frame"] == nil {
+			t.Errorf("after %q the copy has %q, and the failures are %q", c, files, o.failed)
+		}
+	}
+	if files, o := changeMidway(t, "", "rm -r wip/shot; echo another frame > final/new"); files != "" || len(o.failed) > 0 {
+		t.Errorf("beside a render the copy keeps %q, and the failures are %q", files, o.failed)
+	}
+	defer transfer.RuleLookAgain.Omit()()
+	if files, _ := changeMidway(t, "", "mv wip/shot final"); files != "" {
+		t.Error("nothing is lost without the rule")
+	}
+}
+
+func TestARenameByCaseAloneIsNoMoveBehindTheWalk(t *testing.T) {
+	s := localStudio(t)
+	s.sh("mkdir reef; touch reef/frame; cp -a reef ../out/Reef")
+	s.copyLocally(transfer.Options{Delete: true})
+	s.sh("test ! -e ../out/Reef")
+}
+
+func TestAFileThatIsBackIsNotDeleted(t *testing.T) {
+	s := localStudio(t)
+	s.sh("touch scene; cp -a scene ../out; mv scene ..; touch new")
+	s.copyLocally(transfer.Options{Delete: true, Changed: func(_ transfer.Action, path string) {
+		if path == "new" {
+			s.must(os.Rename(s.local("scene"), s.local("old/scene")))
+		}
+	}}, "scene")
+	s.sh("test -e ../out/scene")
+}
+
+const leftOver = ".shoal-partial-LEFTBYANEXPORTTHATWASENDED"
+
+func TestNamesThatOnlyBeginLikeOursAreUsers(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir .shoal-job-42; touch .shoal-job-42/frame .shoal-partial-notes " + leftOver)
+		s.in(plain)
+		s.must(s.worker.Mkdir("show/.shoal-job-0123456789abcdef-0123456789abcdef", 0o700))
+		s.in(plain)
+		s.wantSame()
+		s.sh("rm .shoal-partial-*")
+		s.wantChanges(s.in(plain), "update .")
+		s.must(s.worker.Remove("show/.shoal-partial-notes"))
+		s.wantChanges(s.out(plain), "update .")
+	})
+}
+
+func TestAnExportSweepsPartialFilesWhateverItSelects(t *testing.T) {
+	s := localStudio(t)
+	s.sh("mkdir shot; touch shot/frame; cp -a shot ../out")
+	for _, options := range []transfer.Options{s.listing("shot/frame"), {Exclude: []string{".*"}}} {
+		s.sh("touch ../out/shot/" + leftOver)
+		s.copyLocally(options)
+		s.sh("test ! -e ../out/shot/" + leftOver)
+	}
+}

@@ -1,0 +1,58 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"mvdan.cc/sh/v3/pattern"
+)
+
+// exclusions match the names that a job neither copies nor deletes.
+type exclusions []*regexp.Regexp
+
+// CheckPatterns refuses what Options.Exclude cannot take.
+func CheckPatterns(patterns []string) error {
+	_, err := newExclusions(patterns)
+	return err
+}
+
+func newExclusions(patterns []string) (all exclusions, _ error) {
+	for _, given := range patterns {
+		compiled, err := compilePattern(given)
+		if err != nil {
+			return nil, fmt.Errorf("--exclude %q is no pattern of one name: %w", given, err)
+		}
+		all = append(all, compiled)
+	}
+	return all, nil
+}
+
+// alternatives finds what bash expands, and find and rsync take letter by letter.
+var alternatives = regexp.MustCompile(`(^|[^\\])(\{.*(,|\.\.).*\}|[!@+]\(.*\)|\(.*\|.*\))`)
+
+func compilePattern(given string) (*regexp.Regexp, error) {
+	expression, err := pattern.Regexp(given, pattern.EntireString)
+	switch {
+	case err != nil:
+		return nil, err
+	case given == "":
+		return nil, errors.New("it is empty")
+	case strings.Contains(given, "/"):
+		return nil, errors.New("write it without a slash, as in '*.tmp'")
+	case !utf8.ValidString(given):
+		return nil, errors.New("write ? for each byte that is not UTF-8")
+	case alternatives.MatchString(given):
+		return nil, errors.New("give each alternative an --exclude of its own, or put a backslash before the bracket")
+	case strings.Count(expression, `\[`) > strings.Count(given, `\[`):
+		return nil, errors.New("close its [, or put a backslash before that")
+	}
+	return regexp.Compile(expression)
+}
+
+func (x exclusions) match(name string) bool {
+	return slices.ContainsFunc(x, func(pattern *regexp.Regexp) bool { return pattern.MatchString(name) })
+}

@@ -1,0 +1,69 @@
+package transfer_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/shoal-fs/shoal/internal/ops/transfer"
+)
+
+func TestEveryShareReportsAnEntryOfUnknownType(t *testing.T) {
+	s := localStudio(t)
+	s.sh("mkdir -p show/shot")
+	s.quirks = failing("describe", "show")
+	s.quirks.Untyped = true
+	for share := range 2 {
+		s.copyLocally(transfer.Options{Share: share, Shares: 2}, "show")
+	}
+}
+
+func TestAShareOpensNoFolderThatLacksEntries(t *testing.T) {
+	for first := range 2 {
+		s := localStudio(t)
+		s.sh("for i in $(seq 12); do mkdir -p sh$i/tex; touch sh$i/scene sh$i/tex/skin; done")
+		s.copyLocally(transfer.Options{Share: first, Shares: 2})
+		if early := s.sh(`cd ../out; for d in $(find . -type d -perm -001); do [ "$(ls $d)" = "$(ls ../old/$d)" ] || echo $d; done`); early != "" {
+			t.Errorf("these are open, and lack entries: %q", early)
+		}
+		s.copyLocally(transfer.Options{Share: 1 - first, Shares: 2})
+		if found := s.differences(); found != "" {
+			t.Errorf("the trees differ:\n%s", found)
+		}
+	}
+}
+
+// eachShareBeside runs two shares in turn. A script stands for another share, and runs once after a change of a path.
+func (s studio) eachShareBeside(path, script string) {
+	meddle := sync.OnceFunc(func() { s.sh("cd ../out; " + script) })
+	for share := range 2 {
+		s.copyLocally(transfer.Options{Delete: true, Share: share, Shares: 2, Changed: func(_ transfer.Action, changed string) {
+			if changed == path {
+				meddle()
+			}
+		}})
+	}
+	if found := s.differences(); found != "" {
+		s.Errorf("the trees differ:\n%s", found)
+	}
+}
+
+func TestAShareFollowsAnotherThatReplacesALinkedFile(t *testing.T) {
+	s := localStudio(t)
+	s.sh("echo texture > a; ln a b; ln a c")
+	s.eachShareBeside("b", "cp -a a theirs; mv theirs a")
+}
+
+func TestAShareFollowsAnotherThatReplacesAFileWithAFolder(t *testing.T) {
+	for share := range 2 {
+		s := localStudio(t)
+		s.sh("mkdir -p tex/v1; touch ../out/tex")
+		meddle := sync.OnceFunc(func() { s.sh("rm ../out/tex; mkdir ../out/tex") })
+		s.quirks.Before = func(call, path string) error {
+			if call == "list" && path == "tex" {
+				meddle()
+			}
+			return nil
+		}
+		s.copyLocally(transfer.Options{Share: share, Shares: 2})
+	}
+}
