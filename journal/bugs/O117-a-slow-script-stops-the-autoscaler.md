@@ -10,4 +10,6 @@
 
 **Cost.** Two drains can now be under way at once.
 
+**What is left.** The tester's script kills the node as soon as the slow script starts. The drain now begins in that same moment, from a healthy status, so the script still ends with an empty zone. A drain that has begun is not called off when a peer dies.
+
 **Test.** `autoscale.TestNoDrainGoesByAStatusFromBeforeASlowScript` and `TestSpotNodesComeBackSoonBesideASlowScript`.

@@ -85,7 +85,7 @@ func (m *Machines) start(ctx context.Context, numbers []int) func() error {
 			if failures[i] != nil {
 				wait = failurePause
 			} else if m.Spot(m.name(number)) && !m.unstopped[number] { // It may have found a machine that was about to be taken away.
-				wait = min(wait, failurePause)
+				wait, m.joinDue[number] = min(wait, failurePause), cmp.Or(m.joinDue[number], time.Now().Add(wait))
 			}
 			m.startDue[number] = time.Now().Add(wait)
 		}

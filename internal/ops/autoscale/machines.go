@@ -48,6 +48,7 @@ type Machines struct {
 
 	actions  []*action
 	startDue map[int]time.Time // for each wanted number whose node is not up
+	joinDue  map[int]time.Time // for each spot number that has been started, until its node is listed
 	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
 	// unstopped has the numbers whose drain no Stop has followed with success. Their machines may be up without a node.
 	unstopped map[int]bool
@@ -103,6 +104,7 @@ func (m *Machines) Size(status *admin.Status) (size int) {
 func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
 	if m.startDue == nil {
 		m.startDue, m.stopDue, m.unstopped = map[int]time.Time{}, map[int]time.Time{}, map[int]bool{}
+		m.joinDue = map[int]time.Time{}
 		m.doomed = slices.Clone(status.Parked) // by an earlier process, which may not have stopped them
 		for _, name := range status.Parked {
 			if number, ours := m.number(name); ours {
@@ -155,6 +157,12 @@ func (m *Machines) noteClaims(claimed map[ident.NodeName]string) {
 func (m *Machines) planStarts(nodes map[int]admin.NodeStatus, drained []ident.NodeName, size int) {
 	var withheld []ident.NodeName
 	maps.DeleteFunc(m.startDue, func(number int, _ time.Time) bool { return number >= size })
+	maps.DeleteFunc(m.joinDue, func(number int, due time.Time) bool {
+		_, known := nodes[number]
+		late := !known && number < size && time.Now().After(due)
+		m.unstopped[number] = m.unstopped[number] || late // A spot node exits when the cluster stops, and its machine stays on.
+		return known || number >= size || late
+	})
 	for number := range size {
 		n, known := nodes[number]
 		_, awaited := m.startDue[number]

@@ -107,3 +107,25 @@ func TestSpotNodesComeBackSoonBesideASlowScript(t *testing.T) {
 		})
 	}
 }
+
+func TestASpotMachineWhoseNodeHasExitedIsStoppedAndStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		status, on := &admin.Status{Healthy: true, Nodes: []admin.NodeStatus{{Name: "n0", State: "active"}}}, true
+		fleet := &autoscale.Machines{
+			Prefix: "n", Zones: simcluster.Zones, FirstSpot: 1, JoinTimeout: 5 * time.Minute, Log: slog.New(slog.DiscardHandler),
+			Start: func(context.Context, ident.NodeName, ident.Zone) error {
+				if !on {
+					status.Nodes = append(status.Nodes, admin.NodeStatus{Name: "n1", State: "active", Spot: true})
+				}
+				return nil
+			},
+			Stop:  func(context.Context, ident.NodeName, ident.Zone) error { on = false; return nil },
+			Drain: func(context.Context, ...ident.NodeName) error { return nil },
+		}
+		for began := time.Now(); len(status.Nodes) == 1; time.Sleep(5 * time.Second) {
+			if err := fleet.Resize(t.Context(), status, 2); err != nil || time.Since(began) > 6*time.Minute || !on && time.Since(began) < 5*time.Minute {
+				t.Fatalf("after %v the node is missing, its machine is on: %v, and a round gives %v", time.Since(began), on, err)
+			}
+		}
+	})
+}

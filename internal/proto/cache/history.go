@@ -121,6 +121,8 @@ func (h *history) learn(exported []pastMembers) {
 		}
 		if !sameMembers(set.members, h.present) {
 			h.remember(set)
+		} else if began := time.Now().Add(-set.lasted); began.Before(h.since) {
+			h.since = began
 		}
 	}
 }

@@ -145,13 +145,13 @@ func (f *follower) follow(c *config.Config) (over bool, outcome error) {
 		return true, nil
 	case successor != nil && successor != self, self != nil && self.Former != "":
 		return true, fmt.Errorf("another process has taken the place of node %s while this one did not answer", f.o.Name)
-	case self == nil && slices.Contains(c.Left, f.o.Name):
+	case self == nil && f.rejoining == nil && slices.Contains(c.Left, f.o.Name): // The end of a bar lists a name there too.
 		f.o.Log.Info("drained: the configuration no longer names this node's volume")
 		return true, nil
 	case self == nil:
 		return f.rejoin()
 	}
-	if c.Epoch > f.epoch {
+	if f.rejoining = nil; c.Epoch > f.epoch {
 		f.epoch = c.Epoch
 		f.o.Work.Configure(c)
 	}

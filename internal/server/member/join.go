@@ -223,6 +223,8 @@ func (m *Member) leave(ctx context.Context, request *planner.Request, leaving fu
 		stored, replaced := m.current()
 		self := stored.NodeByBoot(m.o.Boot)
 		switch {
+		case self == nil && !granted && planner.Fenced(stored.Config, m.o.Name, m.o.Volume, m.o.Spot) != nil:
+			m.finish(nil) // It has nothing to hand off, and cannot join meanwhile.
 		case self != nil && !leaving(self) && granted:
 			return ErrUndrained
 		case self != nil && !leaving(self):
