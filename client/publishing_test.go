@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -56,5 +57,24 @@ func TestAFolderLeavesAFolderForPublishingOnlyAsACopy(t *testing.T) {
 		expect(t, a.Rename("textures/rock", "textures/old/rock"), nil)
 		expect(t, a.Rename("textures/final", "work/final"), nil)
 		expect(t, a.Rename("textures", "work/textures"), nil)
+	})
+}
+
+func TestAFileWithNoNameLeftInAFolderForPublishingStaysMutable(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, _ *client.FS) {
+		expect(t, errors.Join(a.Mkdir("pub", 0o755), a.MakeImmutableWhenReadOnly("pub")), nil)
+		write := func(name string) error { return a.WriteFile(name, nil, 0o644) }
+		for name, history := range map[string]error{
+			"a":      errors.Join(write("a"), a.Link("a", "pub/a"), a.Remove("pub/a")),
+			"b":      errors.Join(write("pub/b"), a.Link("pub/b", "b"), a.Rename("pub/b", "b2")),
+			"c":      errors.Join(write("c"), a.Link("c", "pub/c"), write("pub/next"), a.Rename("pub/next", "pub/c")),
+			"pub/d":  errors.Join(write("d"), a.Link("d", "pub/d"), a.Remove("d")),
+			"pub/e":  errors.Join(write("pub/tmp"), a.Link("pub/tmp", "pub/e"), a.Remove("pub/tmp")),
+			"pub/f2": errors.Join(write("pub/f"), a.Link("pub/f", "pub/f2"), a.Rename("pub/f", "f")),
+		} {
+			if expect(t, errors.Join(history, a.Chmod(name, 0o444)), nil); isImmutable(a, name) != strings.HasPrefix(name, "pub/") {
+				t.Errorf("%s is immutable: %v", name, isImmutable(a, name))
+			}
+		}
 	})
 }

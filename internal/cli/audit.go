@@ -71,6 +71,13 @@ its latest events and for the names of folders. With no node running, a path sta
 			var result *auditsearch.Result
 			var notes []string
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
+				if paths := []string{query.Path}; cmd.Flags().Changed("path") {
+					show("finding the path")
+					if err := target.locate(ctx, cmd, cluster, paths); err != nil {
+						return err
+					}
+					query.Path = paths[0]
+				}
 				show("searching the audit log")
 				result, notes, err = searchLog(ctx, cluster, query)
 				return err
@@ -90,7 +97,7 @@ its latest events and for the names of folders. With no node running, a path sta
 	flags := cmd.Flags()
 	flags.Func("since", "leave out what is older than this `time`, such as 168h, 2030-01-31 or 2030-01-31T22:00:00Z (default 24h)", setTime(&query.Since, 0))
 	flags.Func("until", "leave out what is newer than this `time`; a day counts whole", setTime(&query.Until, 1))
-	flags.StringVar(&query.Path, "path", "", "only what concerns this `path` from the tree's root, or anything below it")
+	flags.StringVar(&query.Path, "path", "", "only what concerns this `path`, from the tree's root or inside a mount, or anything below it")
 	flags.Func("user", "only the changes of this `user`", setUser(&user))
 	flags.StringVar(&query.Host, "host", "", "only what came from the host with this `name` or address")
 	flags.StringVar(&query.Credential, "holder", "", "only what was done with the credential of this `name` or serial")

@@ -63,8 +63,9 @@ func (i *issuer) findProject(cmd *cobra.Command, folder string) (found admin.Pro
 	} else if operator.Cluster() != authority.Cluster() {
 		return found, fmt.Errorf("%s and %s are from different clusters", i.credential, i.authority)
 	}
-	err = i.manageProjects(cmd, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
-		found, err = projects.Find(ctx, folder)
+	paths := []string{folder}
+	err = i.manageProjects(cmd, paths, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
+		found, err = projects.Find(ctx, paths[0])
 		return err
 	})
 	return found, err

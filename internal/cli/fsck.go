@@ -37,8 +37,8 @@ status is 0 only if all was checked and nothing was wrong.
 A result holds as of when each part was read. So a check that finds nothing wrong, but has used results that --resume had
 kept, ends with status 3 unless --max-age accepts their age. Results older than --max-age are checked again.
 
-Nearly all that it reads is the files' bytes. With paths, which start at the file system's root, it reads only the bytes
-of files under them. It checks all metadata in any case.
+Nearly all that it reads is the files' bytes. With paths, from the file system's root or inside a mount, it reads only
+the bytes of files under them. It checks all metadata in any case.
 
 With --repair it first makes names and inodes agree, which they may not after a salvage. It removes names that lead
 nowhere, corrects link counts, and puts what has no name in a new folder /lost+found.N. It removes no file.`,
@@ -59,6 +59,9 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 			options.Repaired = func(p fsck.Problem) { fmt.Fprintf(changes, "%s: %s\n", asText(p.Path), asText(p.What)) }
 			var report fsckReport
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
+				if err := target.locate(ctx, cmd, cluster, options.Paths); err != nil {
+					return err
+				}
 				if options.Router, err = cluster.Router(ctx); err != nil {
 					return err
 				}

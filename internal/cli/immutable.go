@@ -4,17 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path"
 	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
-	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 )
 
 func immutableCommand() *cobra.Command {
@@ -37,15 +37,13 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 			if err != nil {
 				return err
 			}
-			mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.Type))
+			user, err := fsclient.ProcessUser()
 			if err != nil {
 				return err
-			} else if args[0] == "" { // which would stand for the working directory
-				return misuse(cmd, errors.New("PATH is empty"))
 			}
-			path, fix, outcome := fromRoot(args[0], mounts), (*client.FS).MakeImmutable, "%q is immutable.\n"
+			fix, outcome := (*fsclient.Client).MakeImmutable, "%q is immutable.\n"
 			if whenReadOnly {
-				fix, outcome = (*client.FS).MakeImmutableWhenReadOnly, "Files in %q become immutable once they are closed and have no write permission.\n"
+				fix, outcome = (*fsclient.Client).MakeImmutableWhenReadOnly, "Files in %q become immutable once they are closed and have no write permission.\n"
 			}
 			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
 				show("reaching the cluster")
@@ -54,12 +52,17 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 					return err
 				}
 				defer inner.Close()
-				tree, err := client.Dial(fsclient.Provide(ctx, inner), client.Options{})
-				if err != nil {
+				finder := trees.NewJob(inner, user)
+				if args, err = locateWith(ctx, finder, credential, args...); err != nil {
 					return err
 				}
-				if target, err := tree.WithContext(ctx).Readlink(path); err == nil { // What cannot be undone is not done by way of a link.
-					return fmt.Errorf("%q is a symbolic link to %q: give the path that it leads to", path, target)
+				top, snapshot, err := finder.Find(ctx, args[0])
+				if err != nil {
+					return explainNotImmutable(err)
+				} else if snapshot != 0 {
+					return errors.New("a snapshot cannot be changed: name a path in the live tree")
+				} else if top.Type == syscall.S_IFLNK { // What cannot be undone is not done by way of a link.
+					return fmt.Errorf("%q is a symbolic link: give the path that it leads to", args[0])
 				}
 				ctx, stop := context.WithCancel(ctx)
 				defer stop()
@@ -68,10 +71,14 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 						show(fmt.Sprintf("about %s files are done, and must then reach the bucket", humanize.Comma(int64(inner.Stats().Requests))))
 					}
 				}()
-				return explainNotImmutable(fix(tree.WithContext(ctx), path))
+				err = fix(inner, ctx, user, top.Ino)
+				if below, is := errors.AsType[*fs.PathError](err); is {
+					below.Path = path.Join(args[0], below.Path)
+				}
+				return explainNotImmutable(err)
 			})
 			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), outcome, path)
+				fmt.Fprintf(cmd.OutOrStdout(), outcome, path.Clean(args[0]))
 			}
 			return err
 		},

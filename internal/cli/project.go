@@ -21,9 +21,12 @@ func projectCommand() *cobra.Command {
 		createProjectCommand(), quotaCommand(), listProjectsCommand())
 }
 
-// manageProjects is administer for work on projects.
-func (r *reach) manageProjects(cmd *cobra.Command, work func(context.Context, *admin.Projects, func(step string)) error) error {
+// manageProjects is administer for work on projects. It first turns the paths into ones from the root.
+func (r *reach) manageProjects(cmd *cobra.Command, paths []string, work func(context.Context, *admin.Projects, func(step string)) error) error {
 	return r.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+		if err := r.locate(ctx, cmd, cluster, paths); err != nil {
+			return err
+		}
 		projects, err := cluster.Projects(ctx)
 		if err != nil {
 			return err
@@ -41,15 +44,15 @@ func createProjectCommand() *cobra.Command {
 		Short: "Make a project of a folder, which may be in use",
 		Long: `Make a project of a folder, which may be in use.
 
-PATH is from the root of the tree. The command returns once all that is in the folder has been counted. If it is
-interrupted, the cluster goes on, and a repeat waits for it. The folder stays a project until it is removed.
+PATH is from the root of the tree, or inside a mount. The command returns once all that is in the folder has been counted.
+If it is interrupted, the cluster goes on, and a repeat waits for it. The folder stays a project until it is removed.
 
 Projects cannot be nested. A rename or a hard link into or out of a project fails with EXDEV, and "mv" then copies.`,
 		Example: "  shoal project create /shows/reef --addr store1:7460 --credential /etc/shoal/admin.pem",
 		Args:    takes("PATH"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var made admin.Project
-			err := target.manageProjects(cmd, func(ctx context.Context, projects *admin.Projects, show func(string)) (err error) {
+			err := target.manageProjects(cmd, args, func(ctx context.Context, projects *admin.Projects, show func(string)) (err error) {
 				made, err = projects.Create(ctx, args[0], func(so project.Usage) { show("counted " + formatUsage(so)) })
 				return err
 			})
@@ -99,7 +102,7 @@ at once. A limit that is left out stays as it is, and "none" lifts one. A limit 
 				return misuse(cmd, errors.New("give --bytes, --files or both"))
 			}
 			var limited admin.Project
-			err := target.manageProjects(cmd, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
+			err := target.manageProjects(cmd, args, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
 				limited, err = projects.SetQuota(ctx, args[0], bytes, files)
 				return err
 			})
@@ -141,7 +144,7 @@ func listProjectsCommand() *cobra.Command {
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var list []admin.Project
-			err := target.manageProjects(cmd, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
+			err := target.manageProjects(cmd, nil, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
 				list, err = projects.List(ctx)
 				return err
 			})

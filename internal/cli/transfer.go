@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/locate"
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -53,7 +54,7 @@ If the tree does not allow ACLs, modes are narrowed so that nobody gains a right
 }
 
 func exportCommand() *cobra.Command {
-	c := &transferCommand{run: (*transfer.Job).Export, sourceTop: func(at string) (string, error) { return path.Join("/", at), nil }}
+	c := &transferCommand{run: (*transfer.Job).Export, sourceTop: func(at string) (string, error) { return path.Join("/", locate.WithoutPrefix(at)), nil }}
 	return c.complete(&cobra.Command{
 		Use:   "export PATH FOLDER",
 		Short: "Copy a folder of the tree to a local one",
@@ -138,7 +139,7 @@ func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
 	if args[0] == "" || args[1] == "" {
 		return errors.New("FOLDER or PATH is empty")
 	}
-	return checkFromRoot(args[c.pathAt : c.pathAt+1])
+	return nil
 }
 
 func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
@@ -166,7 +167,7 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 			return err
 		}
 		defer client.Close()
-		if err := checkOutsideMounts(ctx, trees.NewJob(client, user), credential, args[c.pathAt]); err != nil {
+		if args[c.pathAt], err = locateOutsideMounts(ctx, trees.NewJob(client, user), credential, args[c.pathAt]); err != nil {
 			return err
 		}
 		showing, stop := context.WithCancel(ctx)
@@ -193,13 +194,17 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
-// checkOutsideMounts refuses a path through a mount, which would mean something else to a share on a machine without that mount.
-func checkOutsideMounts(ctx context.Context, finder *trees.Job, credential *creds.Credential, given string) error {
-	meant := []string{given + "/"}
-	if err := leaveMounts(ctx, finder, credential, meant); err != nil || meant[0] == given+"/" {
-		return err
+// locateOutsideMounts refuses a path through a mount, which would mean something else to a share on a machine without that mount.
+func locateOutsideMounts(ctx context.Context, finder *trees.Job, credential *creds.Credential, typed string) (string, error) {
+	found, err := locateWith(ctx, finder, credential, typed)
+	if err != nil {
+		return "", err
 	}
-	return fmt.Errorf("%q is inside a mount, but PATH starts at the file system's root, so write %q if you mean that", given, path.Clean(meant[0]))
+	meant := path.Clean(found[0])
+	if meant != path.Join("/", locate.WithoutPrefix(typed)) {
+		err = fmt.Errorf("%q is inside a mount, but PATH starts at the file system's root, so write %q if you mean that", typed, locate.Prefix+meant)
+	}
+	return meant, err
 }
 
 func describeTransfer(counts *transfer.Counts, began time.Time) string {

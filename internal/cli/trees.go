@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
-	"strings"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
-	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
-	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 )
 
@@ -26,7 +21,7 @@ func cloneCommand() *cobra.Command {
 		Long: `Copy a file or a tree without copying its bytes.
 
 The clone is what "cp -a" would make, with your permissions, and appears at NEW_PATH all at once. A later change to either
-side does not show in the other. Both paths start at the file system's root, or are whole paths inside a mount.
+side does not show in the other. Both paths start at the file system's root, or are inside a mount.
 PATH may begin with /.snapshots/NAME, which brings back what has been deleted, and is also the way
 to clone a busy tree as it was at one instant.
 
@@ -46,12 +41,12 @@ func rmCommand() *cobra.Command {
 		Short: "Remove a tree, much faster than through a mount",
 		Long: `Remove a tree, much faster than through a mount. It may be immutable.
 
-PATH starts at the file system's root, or is a whole path inside a mount.
+PATH starts at the file system's root, or is inside a mount.
 Unless you may remove all of it, nothing is removed. The tree leaves its place all at
 once, and is then taken apart under a hidden name beside it. Snapshots keep what they have of it.
 
-The cluster does the work, and goes on through failovers, and if this command is killed. A repeat then waits for it.
-Ctrl-C calls the removal off, unless the tree has left its place already.`,
+The cluster does the work, and goes on through failovers, and if this command is killed. A repeat then waits for it,
+and leaves alone whatever has been given that name since. Ctrl-C calls the removal off, unless the tree has left its place already.`,
 		Example: "  shoal rm /shows/reef/sh010-alt --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args:    takes("PATH"),
 	}, "Removed", func(ctx context.Context, job *trees.Job, paths []string) error { return job.Remove(ctx, paths[0]) })
@@ -61,9 +56,6 @@ Ctrl-C calls the removal off, unless the tree has left its place already.`,
 func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *trees.Job, []string) error) *cobra.Command {
 	var target reach
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		if err := checkFromRoot(paths); err != nil {
-			return misuse(cmd, err)
-		}
 		credential, err := target.clientCredential(cmd)
 		if err != nil {
 			return err
@@ -81,7 +73,7 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 			}
 			defer client.Close()
 			job = trees.NewJob(client, user)
-			if err := leaveMounts(ctx, job, credential, paths); err != nil {
+			if paths, err = locateWith(ctx, job, credential, paths...); err != nil {
 				return err
 			}
 			showing, stop := context.WithCancel(ctx)
@@ -94,7 +86,7 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 			return run(ctx, job, paths)
 		})
 		if errors.Is(err, syscall.ENOENT) {
-			return fmt.Errorf("%w: give a path from the file system's root, or one inside a mount that has the same credential", err)
+			return fmt.Errorf("%w: give a path from the file system's root, or one inside a mount", err)
 		} else if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s %s files and folders.\n", did, humanize.Comma(job.Done.Load()))
 		}
@@ -110,33 +102,4 @@ func describeJob(job *trees.Job) string {
 		done += " of " + humanize.Comma(total)
 	}
 	return done + " files and folders are done"
-}
-
-// leaveMounts turns each whole path inside a mount that has the same credential into one from the root. A path stays as it is if
-// the tree has a folder like the mount point, so that it never means two things.
-func leaveMounts(ctx context.Context, job *trees.Job, credential *creds.Credential, paths []string) error {
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.Type))
-	for i, given := range paths {
-		for _, m := range mounts {
-			inside, is := strings.CutPrefix(given, m.Mountpoint+"/")
-			if !is || !mount.IsServed(m.Mountpoint, credential) {
-				continue
-			}
-			if _, _, err := job.Find(ctx, m.Mountpoint); errors.Is(err, syscall.ENOENT) {
-				paths[i] = m.Root + "/" + inside
-			}
-		}
-	}
-	return err
-}
-
-// checkFromRoot refuses a relative path that means one thing in the working directory, and another from the root.
-func checkFromRoot(paths []string) error {
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.Type))
-	for _, given := range paths {
-		if meant := path.Join("/", fromRoot(given, mounts)); !path.IsAbs(given) && meant != path.Join("/", given) {
-			return fmt.Errorf("paths start at the file system's root, so write %q if you mean that", meant)
-		}
-	}
-	return err
 }

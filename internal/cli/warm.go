@@ -3,11 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize"
-	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -46,13 +44,6 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 			if err != nil {
 				return err
 			}
-			mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.shoal"))
-			if err != nil {
-				return err
-			}
-			for i := range paths {
-				paths[i] = fromRoot(paths[i], mounts)
-			}
 			options := warm.Options{Client: wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})}
 			defer options.Client.Close()
 			for _, zone := range zones {
@@ -63,6 +54,10 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 
 			var done warm.Progress
 			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) (err error) {
+				show("finding the paths")
+				if paths, err = locateAt(ctx, func() ([]string, error) { return target.addrs, nil }, credential, paths...); err != nil {
+					return err
+				}
 				options.Progress = func(now warm.Progress) {
 					show(fmt.Sprintf("%s loaded, of %s in the %s files found so far", formatSize(now.LoadedBytes), formatSize(now.FoundBytes), humanize.Comma(now.Files)))
 				}
@@ -85,15 +80,4 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 	cmd.Flags().StringVar(&list, "list", "", "a `file` of further paths, one a line, or - for standard input")
 	cmd.Flags().StringSliceVar(&zones, "zone", nil, "the `zones` that each get a copy, such as a,b,c")
 	return addTimeout(cmd, 0)
-}
-
-// fromRoot turns a path inside a mount into one from the file system's root, and leaves any other alone.
-func fromRoot(path string, mounts []*mountinfo.Info) string {
-	absolute, err := filepath.Abs(path)
-	for i := 0; err == nil && i < len(mounts); i++ {
-		if inside, err := filepath.Rel(mounts[i].Mountpoint, absolute); err == nil && filepath.IsLocal(inside) {
-			return filepath.Join(mounts[i].Root, inside)
-		}
-	}
-	return path
 }

@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"bytes"
 	"fmt"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
@@ -30,6 +33,25 @@ func IsServed(dir string, credential *creds.Credential) bool {
 	label := make([]byte, len(want))
 	length, err := unix.Getxattr(dir, labelXattr, label)
 	return err == nil && string(label[:length]) == want
+}
+
+// IsOfCluster reports whether a mount, which has the folder dir, shows a cluster's tree.
+func IsOfCluster(info *mountinfo.Info, dir string, cluster ident.Cluster) bool {
+	label := []byte(info.Source)
+	want := fmt.Appendf(nil, "%s-%v-", subtype, cluster)
+	if !bytes.HasPrefix(label, want) {
+		label = make([]byte, 256)
+		_, _ = unix.Getxattr(dir, labelXattr, label) // A failure leaves it blank.
+	}
+	return bytes.HasPrefix(label, want)
+}
+
+// ShownIno returns the st_ino of an inode in a snapshot, or with zero in the live tree.
+func ShownIno(snapshot ident.Epoch, ino ident.Ino) ident.Ino {
+	if snapshot == 0 {
+		return ino
+	}
+	return pastInode{Snapshot: snapshot, Ino: ino}.shownIno()
 }
 
 // SetNoExec changes Options.NoExec for the mount on a folder, as only root may.

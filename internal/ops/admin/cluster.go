@@ -324,6 +324,15 @@ func (c *Cluster) watch(ctx context.Context, waiting func(string), step func(*si
 
 // Router returns a router that follows the running cluster. The caller closes it.
 func (c *Cluster) Router(ctx context.Context) (*route.Router, error) {
+	seeds, err := c.RunningAddrs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return route.NewRouter(route.Options{Client: c.Client, Seeds: seeds, Random: ident.NewRandom()}), nil
+}
+
+// RunningAddrs returns the addresses at which a client can reach the cluster, and fails if no node answers.
+func (c *Cluster) RunningAddrs(ctx context.Context) ([]string, error) {
 	s, err := c.look(ctx)
 	if err == nil {
 		err = s.blind
@@ -334,7 +343,7 @@ func (c *Cluster) Router(ctx context.Context) (*route.Router, error) {
 	if err != nil {
 		return nil, err
 	}
-	return route.NewRouter(route.Options{Client: c.Client, Seeds: c.addrs(), Random: ident.NewRandom()}), nil
+	return c.addrs(), nil
 }
 
 // AnyRunning reports whether any node that the bucket knows of answers.

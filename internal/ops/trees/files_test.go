@@ -98,3 +98,15 @@ func TestFilesWithLargeAttributesArePurgedBesideASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyItsOwnerRemovesAnImmutableTree(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("show/app", 0o777), s.tree.Chmod("show", 0o777), s.tree.Chmod("show/app", 0o777))
+		s.must(s.tree.WriteFile("show/app/lib", nil, 0o666), s.tree.MakeImmutable("show/app"))
+		want := s.describe("show")
+		if s.job(artist).Remove(s.ctx, "/show/app") == nil || s.inner.Dismantle(s.ctx, artist, fsop.Remove{Dir: s.ino("/show/app"), Name: "lib"}) == nil {
+			s.Error("the mode has let a stranger in")
+		}
+		s.wantTree("show", want)
+	})
+}

@@ -1,6 +1,7 @@
 package trees
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -11,5 +12,5 @@ import (
 func (j *Job) Find(ctx context.Context, path string) (fsop.DirEntry, ident.Epoch, error) {
 	c := &cloning{Job: j, source: j.live}
 	at, err := c.findSource(ctx, path)
-	return at.DirEntry, c.snapshot, err
+	return at.DirEntry, c.snapshot, cmp.Or(err, at.checkSpelling(path))
 }

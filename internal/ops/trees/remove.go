@@ -19,7 +19,7 @@ const mostEmptyings = 8
 func (j *Job) checkRemovable(ctx context.Context, at place) (err error) {
 	defer func() { err = at.fail("remove", unlessGone(err)) }()
 	j.Total.Add(1)
-	if !j.user.May(at.dir, unix.W_OK) && !j.user.Owns(at.dir) {
+	if (at.dir.IsImmutable() || !j.user.May(at.dir, unix.W_OK)) && !j.user.Owns(at.dir) {
 		return syscall.EACCES
 	}
 	if at.dir.Mode&syscall.S_ISVTX != 0 && !j.user.Owns(at.dir) {

@@ -106,15 +106,37 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 			return err
 		}
 	}
+	names, outside := int64(node.Nlink)+int64(step.Add), int64(0)
+	if !node.IsDir() && level.GuardedJobs.Open(t.Level()) {
+		outside = node.outsideAfter(step)
+	}
 	switch {
 	case step.WhenReadOnly:
 		if node.Fixed |= fsop.WhenReadOnly; node.Writer == 0 {
 			t.fixIfReadOnly(node)
 		}
-	case step.Add == 0 && !node.IsDir() && node.Nlink == 1:
+	case step.Add == 0 && !node.IsDir() && node.Nlink == 1, names > 0 && outside >= names:
 		node.Fixed &^= fsop.WhenReadOnly
 	}
+	if node.Outside = 0; node.Fixed&fsop.WhenReadOnly != 0 {
+		node.Outside = uint32(outside)
+	}
 	return nil
+}
+
+// outsideAfter returns how many names a file is known to have, after a step, in folders that do not pass fsop.WhenReadOnly on.
+func (n *inode) outsideAfter(step *LinksStep) int64 {
+	outside, inherited := int64(n.Outside), n.Fixed&fsop.WhenReadOnly != 0
+	if !inherited {
+		outside = int64(n.Nlink)
+	}
+	if step.Add <= 0 && (!inherited || !step.WasWhenReadOnly) {
+		outside = max(outside-1, 0)
+	}
+	if step.Add >= 0 && !step.WhenReadOnly {
+		outside++
+	}
+	return outside
 }
 
 // touchLinks is touch for a LinksStep. Kernels keep the fixed attributes of a file with one name, so a move leaves its ctime alone.
@@ -126,7 +148,7 @@ func (t *Txn) touchLinks(node *inode, step *LinksStep) {
 }
 
 // mayChangeEntries checks the user's right to a directory's entries. Nobody can chmod the inside of an immutable tree, so
-// to own a part of it is enough to dismantle that.
+// a part of it is for its owner to dismantle, whatever the mode.
 func (p *planner) mayChangeEntries(dir *fsop.Attr) error {
 	if p.req.Remove == nil || !p.req.Remove.Dismantles {
 		if err := mayAlter(dir, fsop.FixedContents); err != nil {
@@ -134,6 +156,8 @@ func (p *planner) mayChangeEntries(dir *fsop.Attr) error {
 		}
 	} else if dir.IsImmutable() && p.user.Owns(dir) {
 		return nil
+	} else if dir.IsImmutable() {
+		return syscall.EACCES
 	}
 	if !p.user.May(dir, unix.W_OK) {
 		return syscall.EACCES

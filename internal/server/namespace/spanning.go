@@ -77,6 +77,8 @@ type LinksStep struct {
 	Folder ident.Ino
 	// Outlived is the job that has condemned a moving folder, if that job is over.
 	Outlived treejob.Ref
+	// WasWhenReadOnly is WhenReadOnly for the folder in which it loses a name.
+	WasWhenReadOnly bool
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

@@ -698,8 +698,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -738,6 +738,7 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Outlived")
 		return
 	}
+	o = msgp.AppendBool(o, z.WasWhenReadOnly)
 	return
 }
 
@@ -841,6 +842,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WasWhenReadOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasWhenReadOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -861,7 +870,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize()
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -67,6 +67,8 @@ type inode struct {
 	Original uint64
 	// Condemned is the last removal that has begun to empty the folder, unless that has been renamed since.
 	Condemned treejob.Ref
+	// Outside counts the names of a file with fsop.WhenReadOnly that are known to be in folders without that.
+	Outside uint32
 }
 
 // chunkRange has the chunks with First <= index < End.

@@ -155,7 +155,9 @@ func (o snapshotter) dropMarksIfDue() {
 		return
 	}
 	o.spawnUnlessRunning(&o.markSweep.running, "delete snapshots", func() error {
-		err := namespace.RemoveMarks(o.updateUnhurried, func(m *namespace.Mark) bool {
+		covered := &coveredChunks{o.owner, map[namespace.Address]bool{}}
+		defer covered.rewrite()
+		err := namespace.RemoveMarks(covered.update, func(m *namespace.Mark) bool {
 			if m.IsPrivate() {
 				return m.IsSpent(o.host.Clock.Wall())
 			}

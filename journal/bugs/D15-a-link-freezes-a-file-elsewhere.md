@@ -1,0 +1,14 @@
+# D15: a file that once had a link in a folder for publishing becomes immutable elsewhere
+
+**Found by** a tester, a model, by reading. The test below reproduced it.
+
+**How it showed.** After `ln work/a pub/a` and `rm pub/a`, a `chmod a-w work/a` froze the file for good. So it did after one of two names was moved out.
+
+**Cause.** A file lost the setting only if its one name was moved. An inode does not know where its names are.
+
+**Fix.** From level 5 the inode counts its names that are known to be outside, and loses the setting once all are. Clearing it at any removal would have broken publishing by `link` and `unlink`.
+A file that already had names on both sides when the command ran starts with a count of zero. It keeps the setting until its last name is moved.
+
+**Cost.** One number in the inode.
+
+**Test.** `client.TestAFileWithNoNameLeftInAFolderForPublishingStaysMutable`.
