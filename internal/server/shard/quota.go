@@ -26,7 +26,7 @@ var RuleResolveBeforeYield = rule.Declare("a shard answers a recall only after i
 type quota struct {
 	// The owner's mu guards these two.
 	waiting []*namespace.OverAllowanceError
-	round   uint64 // It is that of the last recall.
+	recall  *project.Recall // It is the last one, or nil.
 
 	drawing *semaphore.Weighted
 	draws   atomic.Uint64  // It counts those that have begun.
@@ -129,12 +129,14 @@ func (o accountant) yield(ctx context.Context, recall *project.Recall) (*project
 	if err := o.resolveEnded(ctx, recall.Project); err != nil {
 		return nil, err
 	}
-	held, q := new(project.Holding), o.quota(recall.Project)
+	held, q, follows := new(project.Holding), o.quota(recall.Project), false
 	return held, o.updateCommitted(ctx, func(t *namespace.Txn) error {
-		if *held = t.Yield(recall, q.waiting); q.round+1 != recall.Round { // It may then cover only the time since this round began.
+		if q.recall != recall { // A record is built again after each wait for the bucket.
+			follows, q.recall = q.recall != nil && q.recall.Round+1 == recall.Round, recall
+		}
+		if *held = t.Yield(recall, q.waiting); !follows { // It may then cover only the time since this round began.
 			held.Least = project.Usage{}
 		}
-		q.round = recall.Round
 		return nil
 	})
 }

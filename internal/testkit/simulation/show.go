@@ -163,10 +163,14 @@ func (s *show) auditLog(ctx context.Context, operator *admin.Cluster) error {
 	defer router.Close()
 	tree := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}}
 	result, err := auditsearch.Search(ctx, operator.Bucket, tree, auditsearch.Query{Path: showName, Ops: []event.Op{event.Remove}})
-	if err == nil && (len(result.Found) < s.removed || len(result.Found) > s.removed+s.doubtful) {
-		err = fmt.Errorf("the audit log has %d of the show's %d removals, and %d without a path", len(result.Found), s.removed, result.Unplaced)
+	if err != nil {
+		return err
 	}
-	return err
+	logged := len(slices.DeleteFunc(result.Found, func(f auditsearch.Found) bool { return f.Op == event.Rename && f.Other != 0 }))
+	if logged < s.removed || logged > s.removed+s.doubtful {
+		return fmt.Errorf("the audit log has %d of the show's %d removals, and %d without a path", logged, s.removed, result.Unplaced)
+	}
+	return nil
 }
 
 // auditUsage compares the totals of the show, if there is one, with a walk.
