@@ -22,7 +22,8 @@ import (
 // Nobody is elected. A node watches while no senior of its own zone polls it, and a watcher plans while no node that
 // it hears is polled by a senior watcher. So the watcher that takes over already knows who else has gone. One
 // that has only just begun to watch does not, and counts as junior until it does. So does one whose own links are what
-// has failed: it would take the sound nodes for dead.
+// has failed: it would take the sound nodes for dead. A node that has the bucket does not stand back for a senior that lacks
+// it, so a zone has a watcher that could plan if it has any such node.
 //
 // Silence is counted in the watcher's own ticks, not in time, so a watcher that was paused blames nobody for it.
 const (
@@ -44,6 +45,8 @@ const (
 	// So many nodes of a zone begin to watch after one pollLapse, and each further lapse doubles their number. If all began at
 	// once, a watcher's stall would have every node connect to every other. No more than so many watch a zone that is cut off.
 	firstInLine = 5
+	// A watcher whose writes keep failing is able for a moment before each try. So it counts as lacking the bucket for lackLasts more.
+	lackLasts = bucketLapse + pollLapse
 	// stutterLapse takes the place of pollLapse in a reply: a node that wakes from a pause may answer its own zone's watcher first.
 	stutterLapse = (deadTicks - 1) * tick
 	// stuckAfter is how old its report must be for a node that still answers to count as not alive.
@@ -56,6 +59,20 @@ const (
 type poller struct {
 	at                        clock.Instant
 	connected, able, seasoned bool
+	// It has lacked the bucket from lacksSince to lacksUntil.
+	lacksSince, lacksUntil clock.Instant
+}
+
+// after returns the record of the watcher once it has polled again.
+func (p poller) after(poll *control.PollRequest, now clock.Instant) poller {
+	p.at, p.connected, p.able, p.seasoned = now, poll.Connected, poll.Able, poll.Seasoned
+	if p.connected && !p.able {
+		if now >= p.lacksUntil {
+			p.lacksSince = now
+		}
+		p.lacksUntil = now.Add(lackLasts)
+	}
+	return p
 }
 
 // watcher is what a node has learnt by polling.
@@ -212,6 +229,8 @@ func (m *Member) shouldWatch() bool {
 		switch by, polled := m.polledBy[boot]; {
 		case !polled:
 			unwatched = min(unwatched, joinedFor)
+		case by.connected && by.at < by.lacksUntil && m.bucket.takesWrites(now):
+			unwatched = min(unwatched, now.Sub(max(by.lacksSince, m.bucket.regainedAt)))
 		case by.connected:
 			unwatched = min(unwatched, now.Sub(by.at))
 		case now.Sub(by.at) < pollLapse:
@@ -321,7 +340,7 @@ func (m *Member) answerPoll(ctx context.Context, _ creds.Identity, from *control
 	now := m.o.Clock.Now()
 	caller, named := m.ranks[from.Boot]
 	if named && from.Watching {
-		m.polledBy[from.Boot] = poller{at: now, connected: from.Connected, able: from.Able, seasoned: from.Seasoned}
+		m.polledBy[from.Boot] = m.polledBy[from.Boot].after(from, now)
 	}
 	reply := &control.PollReply{
 		Epoch: m.stored.Epoch, Report: m.report, Connected: m.connectedWithin(stutterLapse),
