@@ -64,6 +64,7 @@ type Client struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	workers    workers
+	flow       flowMeter
 
 	mu      sync.RWMutex
 	conns   map[endpoint]*clientConn // being dialled, or established

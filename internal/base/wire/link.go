@@ -17,6 +17,7 @@ type link struct {
 	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
 	workers    *workers
 	timeout    timeout
+	flow       *flowMeter
 	// expectsReply reports whether a call is open that does not linger. mu is held.
 	expectsReply func() bool
 	// onTick, if set, is called at each tick of the watch, without mu.
@@ -28,6 +29,8 @@ type link struct {
 	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
 	stamp     func() clock.Instant
 	noteStamp func(header)
+
+	frameEnds atomic.Uint64 // what received will be at the end of the latest large frame
 
 	received atomic.Uint64 // bytes, but for those of notices
 	heard    atomic.Bool   // bytes have arrived since the watch last looked

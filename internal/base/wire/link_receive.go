@@ -48,7 +48,10 @@ func (l *link) readHeader() (header, error) {
 	if l.answering = h.kind != frameNotice; l.answering {
 		l.heard.Store(true)
 	}
-	l.socket.expected = h.size()
+	if l.socket.expected = h.size(); l.answering && h.size() >= recordSize {
+		l.frameEnds.Store(l.received.Load() + uint64(h.size()))
+		l.flow.received.Add(uint64(h.size()))
+	}
 	l.noteStamp(h)
 	return h, err
 }

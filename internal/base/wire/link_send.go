@@ -188,7 +188,9 @@ func (l *link) sealBatch() (err error) {
 		_, err = l.tls.Write(record)
 		sealed += len(record)
 	}
-	l.sealedBytes.Add(int64(sealed))
+	if l.sealedBytes.Add(int64(sealed)); sealed >= recordSize {
+		l.flow.sent.Add(uint64(sealed))
+	}
 	return err
 }
 

@@ -59,6 +59,7 @@ type parts struct {
 	loads    map[config.SegmentID]meter
 	served   meter // from the cache
 	worked   meter
+	traffic  trafficMeter
 	measured clock.Instant
 	greeting burstDetector
 }
@@ -72,6 +73,16 @@ type meter struct {
 func (m meter) after(elapsed time.Duration, count uint64) meter {
 	kept := math.Exp(-float64(elapsed) / float64(loadMemory))
 	return meter{count, m.perSecond*kept + float64(count-min(count, m.count))/loadMemory.Seconds()}
+}
+
+// trafficMeter turns counts of bytes into a planner.Traffic.
+type trafficMeter struct{ sent, received, written meter }
+
+func (m *trafficMeter) after(elapsed time.Duration, served, called wire.Flow, requests tier.Stats, disk volume.Stats) planner.Traffic {
+	m.sent = m.sent.after(elapsed, served.Sent+called.Sent+requests.PutBytes)
+	m.received = m.received.after(elapsed, served.Received+called.Received+requests.GetBytes)
+	m.written = m.written.after(elapsed, uint64(disk.WrittenBytes))
+	return planner.Traffic{Journal: uint64(m.written.perSecond), Link: uint64(max(m.sent.perSecond, m.received.perSecond))}
 }
 
 func (p *parts) Configure(c *config.Config) {
@@ -93,7 +104,7 @@ func (p *parts) refuse(c *config.Config) {
 }
 
 func (p *parts) Report() planner.Report {
-	requests, census, reads := p.tier.Stats(), p.server.Census(), p.server.ReadTraffic()
+	requests, census, reads, journal := p.tier.Stats(), p.server.Census(), p.server.ReadTraffic(), p.journal.Stats()
 	report := planner.Report{
 		Greeting:   p.greeting.rolling(p.clock.Now(), p.server.ClientsGreeted()),
 		Unreadable: p.unreadable.lately(),
@@ -110,7 +121,7 @@ func (p *parts) Report() planner.Report {
 		Unheard:        p.journal.Unheard(),
 		BucketFailures: requests.Failed,
 		Probes:         p.prober.Report(),
-		JournalFill:    p.journal.Stats().Fill, Release: p.release, Credential: p.serial,
+		JournalFill:    journal.Fill, Release: p.release, Credential: p.serial,
 	}
 	report.Clients = planner.Clients{Connected: uint32(census.Clients), Hellos: p.router.Hellos(), Crowded: census.Crowded, Builds: reportBuilds(p.server)}
 	report.Clients.Queued = p.server.QueuedWithin(probe.Window)
@@ -145,6 +156,7 @@ func (p *parts) Report() planner.Report {
 			Used: s.Used, Counted: s.Counted,
 		})
 	}
+	report.Traffic = p.traffic.after(now.Sub(p.measured), p.server.Flow(), p.peers.Flow(), requests, journal.Volume)
 	p.loads, p.measured, report.Load = loads, now, uint32(load)
 	report.Work = uint32(p.worked.perSecond)
 	return report

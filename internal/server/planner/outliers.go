@@ -113,10 +113,18 @@ type comparison struct {
 	distance    map[*node]time.Duration // from the other zones, or the typical node's if that is more
 	typical     latencies
 	typicalWork uint32
+
+	inService      []*node
+	typicalTraffic [len(measured)]uint64
 }
 
 // compare takes the probes that were due from newest to oldest ago.
 func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison {
+	inService, network := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }), slices.Index(measured[:], config.SlowNetwork)
+	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}, distance: map[*node]time.Duration{}, inService: inService}
+	for part, fault := range measured {
+		c.typicalTraffic[part] = median(inService, func(n *node) uint64 { return n.carries(fault) })
+	}
 	tallies := map[*node]*tally{}
 	for _, n := range p.nodesThat((*node).alive) {
 		tallies[n] = &tally{to: map[*node]mean{}, from: map[*node]mean{}, clients: map[uint32]mean{}, oldestEcho: oldest}
@@ -142,20 +150,18 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 			if tallies[peer] == nil || age > min(t.oldestEcho, tallies[peer].oldestEcho) {
 				continue
 			}
-			if peer.witness() {
+			if peer.witness() && !c.laden(peer, network) { // The echo may have waited in a laden witness's own queues.
 				addEcho(t.to, peer, sample.Echo)
 			}
-			if n.witness() {
+			if n.witness() && !c.laden(n, network) {
 				addEcho(tallies[peer].from, n, sample.Echo)
 			}
 		}
 	}
-	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}, distance: map[*node]time.Duration{}}
 	for n, t := range tallies {
 		c.of[n] = latencies{t.late.value(), t.sync.value(), t.cache.value(), max(agreed(t.to, needed), agreed(t.from, needed)), agreed(t.clients, needed)}
 		c.samples[n] = t.late.count
 	}
-	inService := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() })
 	for part, fault := range measured {
 		c.typical[part] = median(inService, func(n *node) time.Duration {
 			if fault == config.SlowNetwork {
@@ -165,16 +171,16 @@ func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison 
 		})
 	}
 	for n, t := range tallies {
-		c.distance[n] = max(n.distance(t.to), n.distance(t.from), c.typical[slices.Index(measured[:], config.SlowNetwork)])
+		c.distance[n] = max(n.distance(t.to), n.distance(t.from), c.typical[network])
 	}
 	c.typicalWork = median(inService, func(n *node) uint32 { return n.report.Work })
 	return c
 }
 
 // median takes the lower of two, and is zero for no nodes.
-func median[T time.Duration | uint32](nodes []*node, of func(*node) T) T {
+func median[T cmp.Ordered](nodes []*node, of func(*node) T) (middle T) {
 	if len(nodes) == 0 {
-		return 0
+		return middle
 	}
 	values := make([]T, len(nodes))
 	for i, n := range nodes {
@@ -198,7 +204,7 @@ func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.D
 		if fault == config.SlowNetwork && n.report.Clients.Queued { // Its echoes wait for rounds of the turnstile.
 			usual = max(usual, crowdedEcho)
 		}
-		allowed := time.Duration(busy * float64(usual))
+		allowed := max(time.Duration(busy*float64(usual)), c.explainedByTraffic(n, part))
 		if took := c.of[n][part]; took >= max(floor, allowed) {
 			return fault, took
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Clients Build Detour Failure Throttling ShardStatus Final
+//msgp:vartuple Report Clients Build Detour Failure Throttling Traffic ShardStatus Final
 //msgp:limit arrays:65536
 //msgp:replace level.Level with:uint8
 
@@ -73,6 +73,14 @@ type Report struct {
 	Knows level.Level
 	// Throttling is for the operator alone.
 	Throttling Throttling
+	Traffic    Traffic
+}
+
+// Traffic is how many bytes a node has lately moved in each second.
+type Traffic struct {
+	Journal uint64
+	// Link is for the busier direction, and includes the bucket.
+	Link uint64
 }
 
 // Throttling is as tier.Throttling.

@@ -1,0 +1,46 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/proto/config"
+)
+
+// A probe waits in the queues that the node's own traffic makes, and nobody knows how much a disk or a link should carry.
+// So a node that carries clearly more than the typical one is compared only with those that carry about as much.
+
+// lightTraffic, in bytes a second, makes no queue on anything that is fit to serve.
+const lightTraffic = 1 << 20
+
+// carries returns a living node's traffic through the part that a fault is about.
+func (n *node) carries(fault config.Fault) uint64 {
+	switch fault {
+	case config.SlowJournal:
+		return n.report.Traffic.Journal
+	case config.SlowNetwork, config.UnreachedByClients:
+		return n.report.Traffic.Link
+	default:
+		return 0
+	}
+}
+
+func clearlyMore(traffic, than uint64) bool { return traffic > max(lightTraffic, than+than/3) }
+
+// laden reports whether a living node carries clearly more than the typical one in service.
+func (c *comparison) laden(n *node, part int) bool {
+	return clearlyMore(n.carries(measured[part]), c.typicalTraffic[part])
+}
+
+// explainedByTraffic returns how long a part of a living node's probes may take because of its own queues. If no other
+// node carries as much, that is anything short of failing.
+func (c *comparison) explainedByTraffic(n *node, part int) time.Duration {
+	if !c.laden(n, part) {
+		return 0
+	}
+	fault := measured[part]
+	equals := those(c.inService, func(other *node) bool { return other != n && !clearlyMore(n.carries(fault), other.carries(fault)) })
+	if len(equals) == 0 {
+		return failingLatency
+	}
+	return min(failingLatency, outlierFactor*median(equals, func(other *node) time.Duration { return c.of[other][part] }))
+}

@@ -1,0 +1,41 @@
+package planner_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/server/planner"
+	"github.com/shoal-fs/shoal/internal/server/probe"
+)
+
+func TestANodeIsNotBlamedForTheQueuesOfItsOwnTraffic(t *testing.T) {
+	type samples = map[ident.NodeName]probe.Sample
+	replicas, full := []ident.NodeName{"n3", "n4", "n5"}, planner.Traffic{Journal: 30 << 20, Link: 12 << 20}
+	for name, test := range map[string]struct {
+		laden, blamed []ident.NodeName
+		slow          samples
+	}{
+		"one file fills three journals":         {laden: replicas, slow: samples{"n3": {Sync: 150}, "n4": {Sync: 200}, "n5": {Sync: 120}}},
+		"one link is full":                      {laden: replicas[:1], slow: samples{"n3": {Echo: 300}}},
+		"two journals take as much quickly":     {laden: replicas, slow: samples{"n3": {Sync: 150}}, blamed: replicas[:1]},
+		"the one laden node fails":              {laden: replicas[:1], slow: samples{"n3": {Sync: 999}}, blamed: replicas[:1]},
+		"an idle link is slow beside full ones": {laden: replicas[1:], slow: samples{"n3": {Echo: 60}, "n4": {Echo: 60}, "n5": {Echo: 60}}, blamed: replicas[:1]},
+		"many of the witnesses have full links": {
+			laden: append([]ident.NodeName{"n1", "n2"}, replicas...),
+			slow:  samples{"n1": {Echo: 90}, "n2": {Echo: 90}, "n3": {Echo: 90}, "n4": {Echo: 90}, "n5": {Echo: 90}},
+		},
+	} {
+		m := newProbedModel(t, 12)
+		m.run(probe.Window)
+		m.slow, m.amend = test.slow, func(report *planner.Report) {
+			if m.addProbes(report); slices.Contains(test.laden, m.c.NodeByBoot(report.Boot).Name) {
+				report.Traffic = full
+			}
+		}
+		if m.run(time.Minute); !slices.Equal(m.faulty(), test.blamed) {
+			t.Errorf("%s: %v are faulty", name, m.faulty())
+		}
+	}
+}
