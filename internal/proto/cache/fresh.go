@@ -43,13 +43,19 @@ func (r *Reader) ReadFresh(ctx context.Context, name chunk.Name, offset, length 
 	return nil
 }
 
-// callFresh verifies the bytes of a reply that names no replica. It gives a node up once that is silent, and not after a fixed
-// time: on a full link, the bytes would then cross it twice.
+// ownerStretch is the patience with an owner. A cache node would have to ask the same owner, and for the whole chunk.
+const ownerStretch = 7
+
+// callFresh verifies the bytes of a reply that names no replica.
 func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshRequest, fsop.FreshReply], addr string, request *fsop.FreshRequest) (data []byte, near string) {
 	if !w.trusts(addr) {
 		return nil, ""
 	}
-	_ = w.call(ctx, addr, 1, func(ctx context.Context) error { // The caller has another way.
+	stretch := 1
+	if method.ID == fsop.ReadFresh.ID {
+		stretch = ownerStretch
+	}
+	_ = w.call(ctx, addr, stretch, func(ctx context.Context) error { // The caller has another way.
 		reply, payload, err := method.Call(ctx, w.client, addr, request)
 		if err != nil {
 			return err

@@ -135,3 +135,18 @@ func TestColdReadsKeepGoingWhenMoreWaitThanTheLinkToTheBucketCarries(t *testing.
 		})
 	}
 }
+
+func TestAReadWhoseBytesArriveIsNotRepeated(t *testing.T) {
+	withCluster(t, 4, func(t *testing.T, c *cluster, r *Reader) {
+		const size, seconds = 1 << 20, 5
+		c.flush(0, 1, size)
+		for i := range 4 {
+			c.net.SetSpeed(nodeName(i), size/seconds)
+		}
+		began := time.Now()
+		_, err := r.Read(t.Context(), testName(0), 0, size)
+		if took := time.Since(began); err != nil || took > (seconds+1)*time.Second {
+			t.Errorf("the read took %v, and gave the error %v", took, err)
+		}
+	})
+}

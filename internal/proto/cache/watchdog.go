@@ -14,7 +14,8 @@ const (
 	// A call that has taken pingAfter gets its node pinged, and again each pingEvery.
 	pingAfter = 40 * time.Millisecond
 	pingEvery = 200 * time.Millisecond
-	// A call is given up when neither a ping nor any data has come for slowPingThreshold, or it has taken callTimeout.
+	// A call is given up when neither a ping nor any data has come for slowPingThreshold, or it has taken callTimeout
+	// beyond its wait on a full link.
 	slowPingThreshold = 150 * time.Millisecond
 	callTimeout       = 3 * time.Second
 
@@ -48,7 +49,7 @@ func (w *watchdog) call(ctx context.Context, addr string, stretch int, call func
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	watching := time.AfterFunc(pingAfter, func() {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout*time.Duration(stretch))
+		ctx, cancel := w.client.WithPatience(ctx, addr, wire.Bulk, callTimeout*time.Duration(stretch))
 		defer cancel()
 		for ctx.Err() == nil {
 			if w.silent(ctx, addr, slowPingThreshold*time.Duration(stretch)) {

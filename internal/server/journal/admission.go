@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -38,6 +39,9 @@ const (
 	maxWindow   = 64 << 20
 
 	laggardPatience = 2 * time.Second
+	// On a full link or disk, newcomers' turns pass a large change for up to longestPassed. A mount with many jobs would
+	// otherwise wait many times as long as the queue is.
+	longestPassed = 2 * time.Second
 
 	paceFrom = 0.5
 	// paceHorizon is how long a nearly full volume's writers take to use the room that is left, at their present rate.
@@ -134,6 +138,8 @@ func (s *largeShare) follow(was, now *room) {
 type admission struct {
 	clock  clock.Clock
 	queued atomic.Int64 // the length of queue
+	// largeSince is the clock.Instant since which the oldest large change has waited as of the last scan, or zero.
+	largeSince atomic.Int64
 
 	mu    sync.Mutex // guards the rest
 	queue []*ticket
@@ -242,12 +248,25 @@ func (a *admission) enter(t *ticket, from ident.Client) bool {
 	}
 	t.turn = max(a.nextTurn[lane][from], a.lastTurn[lane])
 	if from != 0 { // the owners' own records go first, since a transaction holds others back while it waits
+		if lane == largeLane && t.log.service.Congested() {
+			t.turn = max(t.turn, a.lastOverdueTurn(now))
+		}
 		a.nextTurn[lane][from] = t.turn + t.bytes
 	}
 	a.queue = slices.Insert(a.queue, sort.Search(len(a.queue), func(i int) bool { return a.queue[i].turn > t.turn }), t)
 	a.queued.Add(1)
 	a.scan(now)
 	return false
+}
+
+// lastOverdueTurn returns that of the last large change which has waited for longestPassed, or zero. The caller holds mu.
+func (a *admission) lastOverdueTurn(now clock.Instant) int64 {
+	for _, t := range slices.Backward(a.queue) {
+		if laneOf(t.bytes) == largeLane && now.Sub(t.queued) >= longestPassed {
+			return t.turn
+		}
+	}
+	return 0
 }
 
 // leave takes a ticket out of the queue, and reports false if it has been admitted meanwhile.
@@ -276,9 +295,12 @@ func (a *admission) reconsider() {
 // scan admits what it can, in turn. A ticket that must wait holds back none on other volumes.
 func (a *admission) scan(now clock.Instant) {
 	a.scans++
+	var largeSince clock.Instant
 	a.queue = slices.DeleteFunc(a.queue, func(t *ticket) bool {
 		if blockedIn := &t.log.blockedIn[laneOf(t.bytes)]; *blockedIn == a.scans || !a.admit(t, now) {
-			*blockedIn = a.scans
+			if *blockedIn = a.scans; laneOf(t.bytes) == largeLane {
+				largeSince = min(cmp.Or(largeSince, now), t.queued)
+			}
 			return false
 		}
 		a.lastTurn[laneOf(t.bytes)] = max(a.lastTurn[laneOf(t.bytes)], t.turn)
@@ -286,6 +308,7 @@ func (a *admission) scan(now clock.Instant) {
 		return true
 	})
 	a.queued.Store(int64(len(a.queue)))
+	a.largeSince.Store(int64(largeSince))
 }
 
 // awaitsLaggard reports whether a change should wait for the slowest of its replicas too. It does not for long, since a

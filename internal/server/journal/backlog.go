@@ -141,6 +141,6 @@ func (f *follower) noteCommit(pos ident.Pos, now clock.Instant) {
 	}
 }
 
-// Congested reports whether this node's commits have lately waited for a link or a disk. Work that no client waits for
-// should then give way.
+// Congested reports whether this node's commits or reads have lately waited for a link or a disk. Work that no client
+// waits for should then give way.
 func (s *Service) Congested() bool { return s.clock.Now() < clock.Instant(s.congestedUntil.Load()) }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a replica has to answer a fetch before the next one is asked too.
+	// hedgeAfter is how long a replica has to answer a fetch before the next one is asked too, unless its bytes are arriving.
 	hedgeAfter = 100 * time.Millisecond
 	// On saturated links no answer comes so soon, and each hedge is another copy of the bytes.
 	congestedHedgeAfter = time.Second
@@ -112,7 +112,7 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 	if !req.HeaderOnly && s.Congested() {
 		patience = congestedHedgeAfter
 	}
-	asking := map[ident.Volume]bool{}
+	asking := map[ident.Volume]*wire.Backlog{}
 	failures := map[ident.Volume]error{} // the last from each source
 	for {
 		v := s.view.Load()
@@ -128,14 +128,15 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 			return stretch{}, damage
 		}
 		// Each source is asked once before any is asked again.
-		next := slices.IndexFunc(sources, func(id ident.Volume) bool { return !asking[id] && failures[id] == nil })
+		next := slices.IndexFunc(sources, func(id ident.Volume) bool { return asking[id] == nil && failures[id] == nil })
 		delay := time.Duration(0)
 		if next < 0 {
-			next, delay = slices.IndexFunc(sources, func(id ident.Volume) bool { return !asking[id] }), refetchAfter
+			next, delay = slices.IndexFunc(sources, func(id ident.Volume) bool { return asking[id] == nil }), refetchAfter
 		}
 		if next >= 0 {
 			from := sources[next]
-			asking[from] = true
+			_, addr, _ := s.address(from) // fetchFrom reports a failure
+			asking[from] = s.options.Peers.Backlog(addr, req.lane())
 			s.spawn(func() {
 				got, err := s.fetchFrom(ctx, from, req, delay)
 				select {
@@ -147,22 +148,40 @@ func (s *Service) fetchRemote(ctx context.Context, req fetchRequest, local error
 				continue
 			}
 		}
-		select {
-		case r := <-results:
-			delete(asking, r.from)
-			if r.err == nil {
-				s.shun(asking)
-				return r.stretch, nil
+		for waiting := true; waiting; {
+			select {
+			case r := <-results:
+				delete(asking, r.from)
+				if r.err == nil {
+					s.shun(asking)
+					return r.stretch, nil
+				}
+				failures[r.from], waiting = r.err, false
+			case <-time.After(patience):
+				waiting = !req.HeaderOnly && anyMoves(asking)
+			case <-ctx.Done():
+				return stretch{}, context.Cause(ctx)
 			}
-			failures[r.from] = r.err
-		case <-time.After(patience):
-		case <-ctx.Done():
-			return stretch{}, context.Cause(ctx)
 		}
 	}
 }
 
-func (s *Service) shun(volumes map[ident.Volume]bool) {
+func anyMoves(backlogs map[ident.Volume]*wire.Backlog) (moves bool) {
+	for _, backlog := range backlogs {
+		moves = backlog.Moves() || moves
+	}
+	return moves
+}
+
+// lane lets what a client waits for pass the queue of copies.
+func (r *fetchRequest) lane() wire.Lane {
+	if r.vital {
+		return wire.Bulk
+	}
+	return wire.Background
+}
+
+func (s *Service) shun(volumes map[ident.Volume]*wire.Backlog) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id := range volumes {
@@ -230,15 +249,13 @@ func (s *Service) fetchFrom(ctx context.Context, from ident.Volume, req fetchReq
 	if req.Envelope, addr, err = s.address(from); err != nil {
 		return got, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := s.options.Peers.WithPatience(ctx, addr, req.lane(), callTimeout)
 	defer cancel()
 	method := fetchMethod
 	if len(req.Then) > 0 {
 		method = pickMethod
 	}
-	if req.vital {
-		method.Lane = wire.Bulk
-	}
+	method.Lane = req.lane()
 	answer, payload, err := method.Call(ctx, s.options.Peers, addr, &req)
 	if err != nil {
 		return got, err

@@ -160,6 +160,8 @@ type answerBatch struct {
 	DueIn time.Duration
 	// CommitTime is how long the small commits of the answering node take, or zero.
 	CommitTime time.Duration
+	// Queue is as Service.QueueAt, for the answering node.
+	Queue time.Duration
 }
 
 // room says how full a volume is, and among how many it is shared.

@@ -348,8 +348,8 @@ func (z *answer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *answerBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -370,6 +370,7 @@ func (z *answerBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.DueIn)
 	o = msgp.AppendDuration(o, z.CommitTime)
+	o = msgp.AppendDuration(o, z.Queue)
 	return
 }
 
@@ -439,6 +440,14 @@ func (z *answerBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Queue, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -457,7 +466,7 @@ func (z *answerBatch) Msgsize() (s int) {
 	for za0001 := range z.Answers {
 		s += z.Answers[za0001].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

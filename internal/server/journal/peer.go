@@ -63,7 +63,8 @@ type peer struct {
 	// smallSinceFull is the bytes of small changes admitted since the volume filled. admission.mu guards it.
 	smallSinceFull int64
 	largeShare     largeShare
-	commitTime     commitTime // as last heard
+	commitTime     commitTime   // as last heard
+	queueEnds      atomic.Int64 // a clock.Instant, by when the queue that it last told of will have passed
 	backlog        backlog
 	routes         [routes]route
 	ordering       sync.Mutex // keeps batches in order on their way to this node's own volume
@@ -253,6 +254,7 @@ func (p *peer) answered(b *batch, answers *answerBatch, err error) bool {
 	}
 	p.largeShare.follow(p.room.Swap(&answers.Room), &answers.Room)
 	p.commitTime.Store(int64(answers.CommitTime))
+	p.queueEnds.Store(int64(b.sentAt.Add(answers.Queue)))
 	p.noteDue(b.sentAt, answers.DueIn)
 	p.unansweredSince.Store(0)
 	p.silent.Store(false)

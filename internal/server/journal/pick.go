@@ -54,7 +54,7 @@ func (l *Log) Pick(ctx context.Context, wanted []ident.Pos) ([][]byte, error) {
 		}
 		defer release()
 	}
-	records, err := s.fetch(ctx, req)
+	records, err := s.fetchPayloads(ctx, req)
 	if err != nil {
 		return nil, err
 	}

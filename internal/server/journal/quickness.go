@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
@@ -37,4 +38,28 @@ func (s *Service) CommitTimes() map[ident.Boot]time.Duration {
 		}
 	}
 	return times
+}
+
+// QueueAt returns about how long large changes wait for a full link or disk at the owner of a shard, or zero if that is
+// not known. A wait for full journals does not count, since it would be the same anywhere.
+func (s *Service) QueueAt(shard ident.Shard) time.Duration {
+	v, now := s.view.Load(), s.clock.Now()
+	newest := v.Shards[shard].Newest()
+	if newest == nil || newest.Owner == s.options.Self {
+		return s.queue(now)
+	}
+	owner := v.NodeByBoot(newest.Owner)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if owner == nil || s.peers[owner.Volume] == nil {
+		return 0
+	}
+	return max(0, clock.Instant(s.peers[owner.Volume].queueEnds.Load()).Sub(now))
+}
+
+func (s *Service) queue(now clock.Instant) time.Duration {
+	if since := clock.Instant(s.admission.largeSince.Load()); since != 0 && s.admission.queued.Load() > 0 && s.Congested() {
+		return now.Sub(since)
+	}
+	return 0
 }

@@ -16,6 +16,8 @@ const (
 	replayBytes = 1 << 20
 	// A congested node fetches so many payloads for its flushes at once. Many would outlast their timeout, and be sent again.
 	congestedFetches = 1
+	// lateFetch allows for a hedge, and for the largest record on a link that has room.
+	lateFetch = 500 * time.Millisecond
 )
 
 type flushKey struct{}
@@ -42,9 +44,9 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 		return payload, nil
 	}
 	if s.Congested() {
-		if ctx.Value(flushKey{}) == nil { // A client's read passes the queue of copies.
-			req.Bytes, req.vital = 1, true
-			records, err := s.fetch(ctx, req)
+		if ctx.Value(flushKey{}) == nil { // A client's read waits for no flush that reads ahead.
+			req.Bytes = 1
+			records, err := s.fetchPayloads(ctx, req)
 			if err != nil {
 				return nil, err
 			}
@@ -59,9 +61,21 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	req.Bytes = readAheadBytes
 	record, err := s.readAhead.read(ctx, shard, pos, func(before ident.Pos) ([]volume.Record, error) {
 		req.Last = min(req.Last, before-1)
-		return s.fetch(ctx, req)
+		return s.fetchPayloads(ctx, req)
 	})
 	return record.Payload, err
+}
+
+// fetchPayloads is fetch for a flush or a client. A client's passes the queue of copies, and if it is still late, the
+// node counts as congested.
+func (s *Service) fetchPayloads(ctx context.Context, req fetchRequest) ([]volume.Record, error) {
+	req.vital = ctx.Value(flushKey{}) == nil
+	began := s.clock.Now()
+	records, err := s.fetch(ctx, req)
+	if now := s.clock.Now(); err == nil && req.vital && now.Sub(began) > lateFetch {
+		s.congestedUntil.Store(int64(now.Add(congestedFor)))
+	}
+	return records, err
 }
 
 // takeTurn waits for room among some fetches. One that takes long loses its turn, since its replicas may be away.

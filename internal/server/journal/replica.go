@@ -281,7 +281,7 @@ func (s *Service) answer(batch *offerBatch, answers []answer) *answerBatch {
 	if room.Reopened = now < s.reopenedUntil; room.Reopened || room.fill() > paceFrom {
 		room.Weight = s.sender(batch.Envelope.From).weight
 	}
-	return &answerBatch{Epoch: s.view.Load().Epoch, Room: room, Answers: answers, DueIn: s.dueIn(now), CommitTime: s.commitTime.value()}
+	return &answerBatch{Epoch: s.view.Load().Epoch, Room: room, Answers: answers, DueIn: s.dueIn(now), CommitTime: s.commitTime.value(), Queue: s.queue(now)}
 }
 
 func (s *Service) handleSeal(ctx context.Context, _ creds.Identity, req *sealRequest, _ []byte) (*sealAnswer, [][]byte, error) {

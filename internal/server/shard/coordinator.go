@@ -20,6 +20,9 @@ import (
 // troublePause is the wait before background work that has failed is tried again.
 const troublePause = time.Second
 
+// mostBirthPatience is less than a takeover of the shard that was drawn would take.
+const mostBirthPatience = 2 * time.Second
+
 // transactions is an owner's part in changes that span shards. The owner's mu guards it.
 //
 // A change is committed by two phases. Each participant logs an intent, finishes its revocations and votes. The
@@ -114,13 +117,13 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 
 // collectVotes asks each participant to prepare, puts the votes in the decision, and returns the participants that have
 // given way. A new inode needs no shard in particular, so if the shard that was drawn for it does not vote promptly, the
-// next try keeps the inode here.
+// next try keeps the inode here. The longer that writes queue here, the longer it has.
 func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *namespace.Plan, shards []ident.Shard, decision *namespace.Decision) (gaveWay []ident.Shard, _ error) {
 	wire.WillWait(ctx)
 	voting, isBirth := ctx, req.Create != nil && slices.Equal(shards, []ident.Shard{req.Home})
 	if isBirth { // A prepare that the abort overtakes asks for its outcome.
 		var cancel context.CancelFunc
-		voting, cancel = context.WithTimeout(ctx, commit.Impatience)
+		voting, cancel = context.WithTimeout(ctx, commit.Impatience+min(o.host.Journal.QueueAt(o.id), mostBirthPatience))
 		defer cancel()
 	}
 	var group errgroup.Group

@@ -17,11 +17,12 @@ const (
 	noticePoll = 250 * time.Millisecond
 )
 
-// exodus is a shard's part in a drain of most of the cluster. The few nodes that stay would have to fetch and store all
+// exodus is a shard's part in a drain of much of the cluster. The nodes that stay would have to fetch and store all
 // that the others have not flushed, just as they take on all the clients. So each leaver flushes over its own link first.
 type exodus struct{ *owner }
 
-// underWay reports whether this node is departing, and those that are outnumber the rest by more than two to one.
+// underWay reports whether this node is departing, with a third of the nodes or more. A node that stays would send each byte
+// twice, to the successor and to the bucket, so from there on its link has more to do than a leaver's.
 func (o exodus) underWay() bool {
 	cfg := o.host.config.Load()
 	var departing, staying int
@@ -36,11 +37,11 @@ func (o exodus) underWay() bool {
 			staying++
 		}
 	}
-	return departing > 2*staying
+	return 2*departing >= staying
 }
 
-// flushAhead flushes the shard while it is still served. It gives up once it has used a third of a drain's notice, since
-// the successor can do what is left, and can have it copied if the bucket is away.
+// flushAhead flushes the shard while it is still served. Once it has used a third of the time until a drain is due, it goes on
+// only while the node is on course to end in time. The successor can do what is left, and can have it copied if the bucket is slow.
 func (o exodus) flushAhead(ctx context.Context) {
 	o.mu.Lock()
 	dirty := o.commits.Summary().DirtyBytes
@@ -54,13 +55,20 @@ func (o exodus) flushAhead(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, longestFlushAhead)
 	defer cancel()
 	began, pace := time.Now(), o.host.pace
+	pace.bytesAhead.Add(dirty)
+	defer pace.bytesAhead.Add(-dirty)
+	storedBefore := pace.bytesStored.Load()
+	timeNeeded := func() time.Duration {
+		toDoByDone := float64(pace.bytesAhead.Load()) / float64(max(1, pace.bytesStored.Load()-storedBefore))
+		return time.Duration(min(2, toDoByDone) * float64(time.Since(began)))
+	}
 	watching.Go(func() {
 		defer cancel()
-		for !pace.tooLateFor(2*time.Since(began)) && clock.Sleep(ctx, noticePoll) == nil {
+		for !pace.tooLateFor(timeNeeded()) && clock.Sleep(ctx, noticePoll) == nil {
 			continue
 		}
 	})
-	if pace.flush(ctx, dirty, func() bool { return false }) != nil {
+	if pace.flush(ctx, dirty, func() bool { return pace.tooLateFor(3 * pace.timeToFlush(float64(pace.bytesWaiting.Load()))) }) != nil {
 		return
 	}
 	if err := o.withFlushLock(ctx, flusher.flushAll); ctx.Err() == nil {

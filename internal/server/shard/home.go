@@ -25,6 +25,9 @@ const (
 	// homeDraws finds a shard even if only a few of many nodes are heard from.
 	homeDraws = 128
 
+	longQueue  = 500 * time.Millisecond
+	queueDraws = 8
+
 	// watchedDirs is prime, because inode numbers have structure.
 	watchedDirs = 4093
 )
@@ -45,7 +48,23 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 		home = ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
 	if kind == syscall.S_IFREG && c.Create.Frame {
-		return quickHome(home, h.config.Load(), h.Journal.CommitTimes(), h.Random)
+		home = quickHome(home, h.config.Load(), h.Journal.CommitTimes(), h.Random)
+	}
+	if kind == syscall.S_IFREG && !c.Create.Small {
+		return unqueuedHome(home, len(h.config.Load().Shards), h.Journal.QueueAt, h.Random)
+	}
+	return home
+}
+
+// unqueuedHome returns home, unless writes queue long there and much less at a shard that it draws. Writers stay longest
+// where they are served slowest, so any choice that is blind to the queues gathers them all at one node.
+func unqueuedHome(home ident.Shard, shards int, queueAt func(ident.Shard) time.Duration, random *rand.Rand) ident.Shard {
+	shortest := queueAt(home)
+	for draws := 0; draws < queueDraws && shortest >= longQueue; draws++ {
+		other := ident.Shard(random.IntN(shards))
+		if queue := queueAt(other); queue < shortest/2 {
+			home, shortest = other, queue
+		}
 	}
 	return home
 }

@@ -22,10 +22,14 @@ const (
 	// A pack of leastSlotted or more needs one of the flushSlots, and keeps it for up to longestSlot.
 	leastSlotted = 256 << 10
 	longestSlot  = 30 * time.Second
-	// The only slot then rests slotRest times as long as it was used, up to longestRest.
-	slotRest    = 3
-	longestRest = 10 * time.Second
-	slotPoll    = 20 * time.Millisecond
+	// A fraction of a slot rests after each use, for up to longestRest.
+	leastSlots       = 0.25
+	slotsDoubleEvery = 1.0 / 25 // of the journal
+	longestRest      = 10 * time.Second
+	slotPoll         = 20 * time.Millisecond
+	// A drain that is due has dueSlots, which keep a link full, and four times as many until calls are late. More would end
+	// no sooner, and leave calls no share of it.
+	dueSlots = 4
 )
 
 // pace keeps the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
@@ -38,6 +42,9 @@ type pace struct {
 
 	flushTurn    chan struct{} // held by the one flush that waits for flushed
 	bytesWaiting atomic.Int64  // that the shards which wait to flush have to flush
+
+	// bytesAhead are in the shards that flush ahead of their handoffs, and bytesStored in all packs so far.
+	bytesAhead, bytesStored atomic.Int64
 }
 
 // newFlushLimiter is a variable so that a test can outrun the pace with little data.
@@ -108,23 +115,29 @@ type flushSlots struct {
 	turn    chan struct{} // held by the flush that is next
 }
 
-// flushesAllowed is how many flushes may run on the node as this one begins. While commits are late, it is one, or two from
-// SomePressure on, and doubles with each further twelfth of the journal.
-// A flush that changes or a due drain wait for is never held back.
-func (o flusher) flushesAllowed() int64 {
+// flushesAllowed is how many flushes may run on the node as this one begins. A fraction is one flush for that part of the time.
+// While calls are late it is leastSlots, and rises steeply from SomePressure on, so that it settles where flushes keep up with
+// the writers. A flush that changes wait for is never held back.
+func (o flusher) flushesAllowed() float64 {
 	pressure := o.log.Pressure()
 	_, due := o.host.pace.timeLeft()
-	if !o.host.Journal.Congested() || due || pressure > flushpolicy.HighPressure || o.overlayTooLarge() {
-		return math.MaxInt64
+	least, congested := leastSlots, o.host.Journal.Congested()
+	switch {
+	case !congested && !due || pressure > flushpolicy.HighPressure || o.overlayTooLarge():
+		return math.MaxInt32
+	case !congested:
+		least = 4 * dueSlots
+	case due:
+		least = dueSlots
 	}
-	return max(1, int64(math.Exp2(1+(pressure-flushpolicy.SomePressure)*12)))
+	return max(least, leastSlots*math.Exp2((pressure-flushpolicy.SomePressure)/slotsDoubleEvery))
 }
 
 // take waits until fewer flushes run than allowed says, which it asks again from time to time. A flush that is stuck loses its slot.
-func (s *flushSlots) take(ctx context.Context, allowed func() int64) (release func(), _ error) {
+func (s *flushSlots) take(ctx context.Context, allowed func() float64) (release func(), _ error) {
 	for turn := s.turn; ; {
 		// Whoever is not next goes ahead only if more than one slot is free.
-		free := allowed() - s.running.Load()
+		free := max(1, int64(allowed())) - s.running.Load()
 		if free > 1 || free > 0 && turn == nil {
 			break
 		}
@@ -145,8 +158,8 @@ func (s *flushSlots) take(ctx context.Context, allowed func() int64) (release fu
 	free := sync.OnceFunc(func() { s.running.Add(-1) })
 	began, overdue := time.Now(), time.AfterFunc(longestSlot, free)
 	return func() {
-		if took := time.Since(began); allowed() == 1 { // Even one connection can take most of a link.
-			overdue.Reset(min(slotRest*took, longestRest))
+		if share := allowed(); share < 1 { // Even one connection can take most of a link.
+			overdue.Reset(min(time.Duration(float64(time.Since(began))*(1/share-1)), longestRest))
 			return
 		}
 		overdue.Stop()

@@ -100,6 +100,7 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 	}
 	err := o.storePack(ctx, pack, made...)
 	if err == nil {
+		o.host.pace.bytesStored.Add(memory)
 		o.offerToCache(pack, recipes, true)
 	}
 	return append(rest, chunks...), err

@@ -49,7 +49,7 @@ type gateway struct {
 	failures                         failures
 	stalls                           stalls
 	othersMayRead                    atomic.Pointer[func(ctx context.Context, key string) bool]
-	largeHedges                      *semaphore.Weighted
+	largeGetHedges, largePutHedges   *semaphore.Weighted
 	getLatency                       atomic.Int64 // a moving mean
 	putSlowness                      atomic.Int64 // how many times longer than a prompt one recent PUTs took
 
@@ -67,7 +67,7 @@ type lane struct {
 
 func newGateway(b bucket.Bucket, random *rand.Rand, log *slog.Logger) *gateway {
 	g := &gateway{
-		bucket: b, random: random, log: log, largeHedges: semaphore.NewWeighted(mostLargeHedges),
+		bucket: b, random: random, log: log, largeGetHedges: semaphore.NewWeighted(mostLargeHedges), largePutHedges: semaphore.NewWeighted(mostLargeHedges),
 		reads:    lane{newPacer(leastReadRate), semaphore.NewWeighted(bytesInFlight), nil, nil},
 		chores:   lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight), nil, nil},
 		writes:   lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight), semaphore.NewWeighted(1), nil},

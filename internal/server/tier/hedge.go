@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -16,7 +15,8 @@ const (
 	leastHedgeDelay = 100 * time.Millisecond
 	hedgePerMiB     = 40 * time.Millisecond
 
-	// mostLargeHedges of GETs run at once. If more are slow, the link is probably full, and each hedge would take a share of it.
+	// mostLargeHedges of GETs run at once, and as many of PUTs. If more are slow, the link is probably full, and each hedge would
+	// take a share of it.
 	mostLargeHedges = 2
 
 	// A PUT is slow if it takes longer than these allow. Writers may be waiting for the journal's room that it frees.
@@ -30,6 +30,10 @@ func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Dur
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan []byte, 1)
+	large := g.largeGetHedges
+	if l == g.writes {
+		large = g.largePutHedges
+	}
 	var hedging sync.WaitGroup
 	hedging.Go(func() {
 		for ; clock.Sleep(ctx, delay) == nil; delay *= 2 {
@@ -39,6 +43,12 @@ func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Dur
 			g.hedges.Add(1)
 			hedging.Go(func() {
 				defer l.inFlight.Release(weight(size))
+				if size > leastWeight {
+					if large.Acquire(ctx, 1) != nil {
+						return
+					}
+					defer large.Release(1)
+				}
 				if body, err := send(ctx); err == nil {
 					select {
 					case won <- body:
@@ -60,14 +70,7 @@ func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Dur
 func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
 	start := time.Now()
 	delay := max(3*time.Duration(g.getLatency.Load()), leastHedgeDelay) + perMiB(hedgePerMiB, size)
-	var sent atomic.Bool
 	body, err := g.hedged(ctx, g.readLane(ctx), size, delay, func(ctx context.Context) ([]byte, error) {
-		if sent.Swap(true) && size > leastWeight {
-			if err := g.largeHedges.Acquire(ctx, 1); err != nil {
-				return nil, err
-			}
-			defer g.largeHedges.Release(1)
-		}
 		g.gets.Add(1)
 		body, _, err := g.bucket.Get(ctx, key, part)
 		g.getBytes.Add(uint64(len(body)))

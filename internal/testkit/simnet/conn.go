@@ -14,6 +14,9 @@ import (
 // window is how many bytes one end may have written that the other has not read.
 const window = 1 << 20
 
+// burst is how many bytes arrive together from a host whose speed is limited.
+const burst = 16 << 10
+
 // segment is one write, or the end of a stream.
 type segment struct {
 	bytes   []byte
@@ -33,6 +36,7 @@ type conn struct {
 	buffered int
 	ending   *segment // follows the inbox
 	closed   bool
+	sentBy   time.Time // all that has been written, if the speed is limited
 
 	readDeadline, writeDeadline time.Time
 }
@@ -146,15 +150,30 @@ func (c *conn) send(p []byte) int {
 	if len(p) == 0 || c.out.from.paused {
 		return 0
 	}
-	to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival(len(p))})
+	wasEmpty := len(to.inbox) == 0
+	if c.out.from.speed == 0 {
+		to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival(len(p))})
+	} else {
+		c.trickle(p)
+	}
 	to.buffered += len(p)
 	c.out.from.sent.Messages++
 	c.out.from.sent.Bytes += len(p)
-	if len(to.inbox) == 1 {
+	if wasEmpty {
 		to.changed.Broadcast()
 	}
 	to.resetIfUnknown()
 	return len(p)
+}
+
+func (c *conn) trickle(p []byte) {
+	if passed(c.sentBy) || c.sentBy.IsZero() {
+		c.sentBy = time.Now()
+	}
+	for part := range slices.Chunk(p, burst) {
+		c.sentBy = c.sentBy.Add(time.Duration(len(part)) * time.Second / time.Duration(c.out.from.speed))
+		c.peer.inbox = append(c.peer.inbox, segment{bytes: part, arrives: c.arrival(len(part))})
+	}
 }
 
 // arrival returns when something sent now would arrive, or zero if it is held back.
@@ -162,7 +181,7 @@ func (c *conn) arrival(bytes int) time.Time {
 	if !c.out.passes(bytes) {
 		return time.Time{}
 	}
-	return time.Now().Add(c.net.drawDelay(c.out))
+	return time.Now().Add(max(0, time.Until(c.sentBy)) + c.net.drawDelay(c.out))
 }
 
 func (c *conn) sendEnding(err error) {

@@ -47,6 +47,11 @@ func (n *Net) SetMTU(name string, in, out int) {
 	n.change(func() { n.machine(name).mostIn, n.machine(name).mostOut = in, out })
 }
 
+// SetSpeed limits what a host sends on each of its connections, as a full link does. Zero is no limit.
+func (n *Net) SetSpeed(name string, bytesPerSecond int) {
+	n.change(func() { n.machine(name).speed = bytesPerSecond })
+}
+
 // Pause blocks a host's reads, writes, dials and accepts, until Resume. Its kernel still takes connections, and bytes
 // while it has room. Its goroutines and timers do run, so a deadline or Close still ends a blocked call.
 func (n *Net) Pause(name string) { n.change(func() { n.machine(name).paused = true }) }

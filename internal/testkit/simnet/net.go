@@ -38,6 +38,7 @@ type machine struct {
 	isolated bool
 	// A write of more bytes than these is held back, unless they are zero.
 	mostIn, mostOut int
+	speed           int // of what it sends on each connection, in bytes a second, unless that is zero
 	sent            Traffic
 }
 
