@@ -19,9 +19,14 @@ import (
 
 var laterHalf = []ident.NodeName{"n3", "n4", "n5"}
 
+// quitWithinNotice has the leavers begin in one epoch, so that none is given another's shards.
 func (w world) quitWithinNotice(leavers []ident.NodeName) {
 	w.within(node.DefaultNotice, "the drain", func() {
 		var quits errgroup.Group
+		quits.Go(func() error { return w.Admin().Drain(w.ctx, nil, leavers...) })
+		for first := w.Joined(leavers[0]); !first.Config().NodeByName(leavers[0]).Departing(); {
+			time.Sleep(time.Millisecond)
+		}
 		for _, name := range leavers {
 			leaver := w.Joined(name)
 			quits.Go(func() error { return leaver.Quit(w.ctx) })
