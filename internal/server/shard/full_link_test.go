@@ -3,6 +3,7 @@ package shard_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -11,9 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/server/node"
+	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -45,19 +49,16 @@ func TestHalfOfAClusterStoresItsFramesOverItsOwnLinks(t *testing.T) {
 		for _, dir := range w.folderPerShard(c, shards) { // A pack's size names its shard.
 			w.write(c, w.create(c, dir, "frame", syscall.S_IFREG), 0, noise(1, size+int(dir.Shard())*step))
 		}
-		for _, name := range w.Names(simcluster.AllNodes) {
+		for _, name := range laterHalf {
 			var mu sync.Mutex
 			ends := map[int]time.Time{}
 			w.SetProxy(name, func(bodyBytes int) error {
-				if bodyBytes < size {
+				shard := (bodyBytes - size) / step
+				if bodyBytes < size || before.NodeByBoot(before.Shards[shard].Newest().Owner).Name != name {
 					return nil
 				}
-				shard := (bodyBytes - size) / step
-				if owner := before.NodeByBoot(before.Shards[shard].Newest().Owner).Name; owner != name {
-					t.Errorf("%s stores a frame of %s", name, owner)
-				}
 				mu.Lock()
-				if ends[shard].IsZero() { // A hedge is no quicker.
+				if ends[shard].IsZero() { // A hedge or a probe is no quicker.
 					ends[shard] = time.Now().Add(time.Duration(1+len(ends)) * time.Second)
 				}
 				wait := time.Until(ends[shard])
@@ -67,6 +68,16 @@ func TestHalfOfAClusterStoresItsFramesOverItsOwnLinks(t *testing.T) {
 			})
 		}
 		w.quitWithinNotice(laterHalf)
+		for shard := range ident.Shard(shards) {
+			segment, stored := before.Shards[shard].Newest(), false
+			for seq := range uint32(4) {
+				pack, _, _ := w.Bucket.Get(w.ctx, tier.Key(shard, chunk.Object{Epoch: segment.Epoch, Seq: seq}), bucket.Range{})
+				stored = stored || len(pack) >= size
+			}
+			if owner := before.NodeByBoot(segment.Owner).Name; !stored && slices.Contains(laterHalf, owner) {
+				t.Errorf("%s has left the frame of shard %d to its successor", owner, shard)
+			}
+		}
 	})
 }
 
