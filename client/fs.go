@@ -158,6 +158,7 @@ func (f *FS) cause(err error) error {
 		} else if ended != nil {
 			return endedError{ended, fmt.Sprintf("%v: %v", ended, cause)}
 		}
+		return fs.ErrClosed // Nothing else interrupts a call.
 	case syscall.ENOTCONN:
 		return fs.ErrClosed
 	}

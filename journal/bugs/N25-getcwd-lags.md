@@ -1,6 +1,6 @@
 # N25: `getcwd` gives the old path just after another mount's rename
 
-The manual admitted it. It is what is left of [N3](N3-dot-dot-is-wrong.md). **Not fixed.**
+The manual admitted it. It is what is left of [N3](N3-dot-dot-is-wrong.md). **Fixed in part.**
 
 ## How it shows
 A job sits in a folder, and another mount renames that. `getcwd`, or a link in `/proc`, gives the old path or ENOENT for some milliseconds after the rename has returned. On a mount that has used 64 other folders since, it does so until the job next walks a path.
@@ -14,12 +14,18 @@ A job sits in a folder, and another mount renames that. `getcwd`, or a link in `
 | Have the rename wait until each mount has moved its entry | The move needs the lock of renames between folders. Two mounts that each move a folder which the other has would wait for each other. A mount would also need a lease on every folder that it has, since it is not told of a working directory. |
 | Drop the entry when its lease is revoked | `getcwd` then gives ENOENT, which is as wrong, and the mounts below it are detached. |
 
-## What was built, and taken out again
+## What was built first
 The first of those: a rename returned only once the other mount's kernel showed the new path. Alone it took 53 ms. When two mounts each moved a folder that the other had, neither kernel could move anything, and both renames waited out the experiment's limit of 20 s.
 So one of two such renames must return while the other kernel still has the old path.
 
-## The way round
-Use relative paths, which are right at once.
+## What is kept
+A rename revokes the folder's permissions before it is made. A mount that has used the folder lately then takes the lease on its owners, and the renaming mount has that revoked afterwards (`mount/moves.go`). So no lease is needed on a folder that stays put.
+A mount confirms at once while a rename of its own is waiting in that way, and after 1 s in any case.
 
-## Test
-`TestGetcwdFollowsAnotherMountsMoveAtOnce`, which is expected to fail.
+Each rename of a folder takes two more round trips, and each mount that follows it two more. 20 renames with one follower took under 0.5 s on a local cluster, with the start of both mounts. It needs level 5.
+
+## What remains
+The path still lags for two renames that cross, on a mount that is frozen or cut off, for a folder that is not among the 64 last used, and after a rename by the Go client. Relative paths are right at once.
+
+## Tests
+`mount.TestGetcwdFollowsAnotherMountsMoveAtOnce` and `TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn`. `TestGetcwdFollowsAMoveWhileItsMountIsFrozen` is expected to fail.

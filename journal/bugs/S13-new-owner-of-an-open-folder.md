@@ -17,11 +17,11 @@ A new tester of that fix, a model, found that a mount's own `chown` missed a [tw
 The first fix only asked after each revocation until it had a lease again, which the `chown` did not wait for. That stays, for folders that are held in other ways.
 
 ## What is left
-The kernel tells a mount nothing of an `O_PATH` descriptor, so a `chmod` through one can still be refused for a moment. So can an `fchmod` while the mount has no lease, as in a cut, since the kernel sends nothing that could wait.
+The kernel tells a mount nothing of an `O_PATH` descriptor, so a `chmod` through one can still be refused for a moment, unless the folder is among the 64 last used. Those get the lease as the `chown` begins, as for [N25](N25-getcwd-lags.md). An `fchmod` can be refused while the mount has no lease, as in a cut, since the kernel sends nothing that could wait.
 The revocation also gives way after 1 s, in case a rename of the folder holds the push up and waits for this mount. Repeat the call, or give the folder's path. A former owner is always refused.
 
 ## Tests
-`TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce` and `TestOnlyThePresentOwnerCanChmod`. `TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce` is expected to fail.
+`TestTheNewOwnerOfAnOpenFolderCanChmodItAtOnce`, `TestOnlyThePresentOwnerCanChmod` and `TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce`. `TestTheNewOwnerOfAFolderIsNotRefusedByAMountThatHasMissedTheChown` is expected to fail.
 
 ## Cost
 A mount's first `opendir` of a folder takes one more request to its owner, by a new method. A `chown` of a folder that another mount has listed waits for one more round of messages. Neither was timed.

@@ -12,12 +12,14 @@ The kernel tells a mount of a program's end only afterwards, so the mount first 
 
 **What failed first.** By reasoning: a lock in the log would be a commit at each start and end of a program on every worker, against a limit of 4,096 locks. The lease on the bytes cannot carry a refusal, since a change is logged before its holders are asked. The first verdict stopped there, and overlooked that the open can be refused in place of the change.
 
-**What remains.** The writer is checked only when it opens. So a program can start while another worker has it open for writing, where a local disk refuses the start. To refuse that too, every create of an executable file would need a message more, and a `chmod +x` would still slip through. So does a writer that has first taken the file's x bits away, since asking for every file would cost each open for writing a message. A writer also gets in while the running mount is cut off or frozen for longer than its lease, or in the moment after a failover before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer in a tree of mode 777.
+**The other order.** A mount that has a file open for writing holds a second lease, and the first start on another mount holds a roll call of that. Each side asks only after its own grant, so one of two who race sees the other. A writer's roll call takes the runners' leases away, so a later start asks again. A mount asks whatever the file's mode, which covers `chmod -x`.
+A create takes the lease only if the file is executable, at this mount's `chmod +x`, or once the file has been open for 200 ms. So a small file costs no more than before.
 
-**A second design, built.** Hold the roll call at each write, whatever the mode. A writer that had opened first then got ETXTBSY. But 200 small writes took 294 ms where they took 158, in one run each, and a start can still come between the call and the write. It also refuses the wrong party: whoever starts a half-written program fails the build that is writing it. It was not kept. A lease that writers take, so that the start could be refused, was not built.
+**What remains.** A writer gets in while the running mount is cut off or frozen for longer than its lease, since to wait for it would let one dead worker stop every build. It also gets in just after a failover, before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer.
+The Go client, and a truncation by name, ask only about executable files and take no lease.
 
-**Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `mount.TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` shows what remains, and is marked as expected to fail.
+**A second design, built.** Hold the roll call at each write, whatever the mode. A writer that had opened first then got ETXTBSY. But 200 small writes took 294 ms where they took 158, in one run each, and a start can still come between the call and the write. It also refuses the wrong party: whoever starts a half-written program fails the build that is writing it. It was not kept.
 
-**Cost.** Two new methods. One message for a mount's first start of a program, and one for each open for writing of an executable file that exists, which also waits for the mounts that have run it since the last such open. Neither was timed.
+**Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail.
 
-**No cheap refusal is exact.** Each would have to ask every mount at each start of a program or at each write. By reasoning, NFS gives no protection at all: a write from another client changes a running program's pages. A local disk refuses both orders, by `deny_write_access`.
+**Cost.** Five methods, of which three need level 5. A mount's first start of a program takes two round trips. Each open for writing of a file that exists takes one, which also waits for the mounts that have run it since the last such open. So does the create of an executable file. None takes a commit. These were counted, and not timed.

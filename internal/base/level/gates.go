@@ -13,4 +13,7 @@ var (
 
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
+
+	// RollCalls lets mounts ask one another whether they write a program, and whether they have followed a folder's move.
+	RollCalls = Gate{Current, "roll calls of writers and of moved folders"}
 )

@@ -42,6 +42,30 @@ func (c *Client) CheckNotRun(ctx context.Context, file *fsop.Attr) error {
 	return err
 }
 
+// LeaseWriting is LeaseSize for the file's WritingKey. It and the three that follow need level.RollCalls.
+func (c *Client) LeaseWriting(ctx context.Context, file ident.Ino) (Lease, error) {
+	_, held, err := c.insist(ctx, fsop.LeaseWriting, fsop.WritingKey(file))
+	return held, err
+}
+
+// BeginWriting is LeaseWriting that fails with ETXTBSY if another client is running the file, whatever its mode is by now.
+func (c *Client) BeginWriting(ctx context.Context, file ident.Ino) (Lease, error) {
+	_, held, err := c.insist(ctx, fsop.BeginWriting, fsop.WritingKey(file))
+	return held, err
+}
+
+// CheckNotWritten fails with ETXTBSY if another mount has the file open for writing.
+func (c *Client) CheckNotWritten(ctx context.Context, file ident.Ino) error {
+	_, err := call(ctx, c, fsop.CheckNotWritten, file.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: file})
+	return err
+}
+
+// AwaitFollowers returns once the mounts that use a directory have had their turn to show its new place to their kernels.
+func (c *Client) AwaitFollowers(ctx context.Context, dir ident.Ino) error {
+	_, err := call(ctx, c, fsop.AwaitFollowers, dir.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: dir})
+	return err
+}
+
 func (c *Client) insist(ctx context.Context, method wire.Method[fsop.InodeRequest, fsop.StatReply], key fsop.Key) (fsop.Attr, Lease, error) {
 	reply, granted, err := callLeased(ctx, c, method, key.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: key.Ino},
 		func(r *fsop.StatReply) fsop.Grant { return r.Grant })

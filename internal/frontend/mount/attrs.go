@@ -361,6 +361,11 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 			set = fs.handle(id).touch
 		}
 	}
+	if op.Mode != nil && *op.Mode&0o111 != 0 {
+		if err := fs.programs.cover(r.Context(), n); err != nil {
+			return fsop.Attr{}, err
+		}
+	}
 	user := setterOf(r, n, &op)
 	// Stores go first, or their write-back would undo the change.
 	afterStores := in.Valid&fuse.FATTR_SIZE == 0 && (op.Mtime != nil || op.Mode != nil)

@@ -94,9 +94,6 @@ func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated 
 	if err := fs.mayOpenExisting(r, &attr, accessFor(flags), repeated); err != nil {
 		return err
 	}
-	if err := fs.checkNotRun(r, &attr, flags); err != nil {
-		return err
-	}
 	if known := fs.node(fs.idOf(attr.Ino)); known != nil && known.isOpen() && !repeated {
 		return unix.ESTALE // the reply would set the size of a file that may have pages
 	}

@@ -188,6 +188,11 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 		}
 		return err
 	}, from, to)
+	if err == nil {
+		if fs.moves.announce(r.Context(), source.node); op.Exchange {
+			fs.moves.announce(r.Context(), target.node)
+		}
+	}
 	fs.trailOf(r.Thread()).swapRenamed(dir != newDir)
 	if errors.Is(err, unix.ESTALE) && fs.isPurged(r, newDir) {
 		return unix.ENOENT

@@ -67,7 +67,10 @@ func (fs *fileSystem) opened(r *request, n *node, flags uint32) (fuse.OpenOut, e
 		return fuse.OpenOut{Fh: r.Unique, OpenFlags: unchangingFile}, nil
 	}
 	out := fuse.OpenOut{Fh: r.Unique, OpenFlags: fuse.FOPEN_KEEP_CACHE}
-	err := fs.prepareForReads(r.Context(), h)
+	err := fs.programs.admit(r, h)
+	if err == nil {
+		err = fs.prepareForReads(r.Context(), h)
+	}
 	if err == nil && r.Op() == fusedev.Open { // the reply to a create sets the size
 		err = fs.sizes.lowerKernel(r.Context(), n)
 	}
@@ -107,8 +110,9 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 	if h.lost = n.lost; fs.mayStore(h) {
 		n.storer = user
 	}
-	if h.saveLost(); h.runs() && !h.isFinal() {
-		n.runners = append(n.runners, h)
+	h.saveLost()
+	if side := h.party(); side != nil {
+		side.members = append(side.members, h)
 	}
 	fs.countHandle(h, 1)
 	fs.handles.put(id, h)
@@ -165,9 +169,6 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 	if err := fs.sizes.cover(ctx, n); err != nil {
 		return err
 	}
-	if err := fs.coverRun(ctx, n); err != nil {
-		return err
-	}
 	n.mu.Lock()
 	for n.clearing() && n.await(ctx) == nil { // it may have begun with no reader, and so with no lease
 		continue
@@ -191,7 +192,7 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 func (fs *fileSystem) takeHandle(id uint64) *handle {
 	h := fs.handle(id)
 	if h != nil {
-		h.stopRunning()
+		h.leaveParty()
 		fs.handles.remove(id, h)
 	}
 	return h
@@ -221,9 +222,6 @@ func (n *node) isOpen() bool {
 func (fs *fileSystem) open(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.OpenIn](r)
 	if err := fs.checkSquashed(r, n, accessFor(in.Flags)); err != nil {
-		return err
-	}
-	if err := fs.checkNotRun(r, new(n.lastAttr()), in.Flags); err != nil {
 		return err
 	}
 	if err := fs.immutables.prepare(r.Context(), n, fs.sharing == sharesNothing); err != nil {

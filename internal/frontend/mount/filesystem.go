@@ -51,6 +51,8 @@ type fileSystem struct {
 	saver      saver
 	immutables immutables
 	snapshots  snapshots
+	programs   programs
+	moves      moves
 	sharing    sharing
 	backed     backedOpens
 	actingFor  sync.Map // for each own thread that uses a caller's memory, the context of that one's request
@@ -89,7 +91,8 @@ func newFileSystem(state *State, log *slog.Logger) *fileSystem {
 	fs.backed.fs, fs.jobs.fs = fs, fs
 	fs.snapshots.services, fs.snapshots.acls = &fs.services, &fs.acls
 	fs.snapshots.nodes.restore(state.ledger)
-	fs.saver.fs = fs
+	fs.saver.fs, fs.moves.names = fs, fs.names
+	fs.programs = programs{&fs.services, &fs.backed}
 	fs.acls.services = &fs.services
 	return fs
 }
@@ -232,15 +235,17 @@ func (fs *fileSystem) Revoke(keys []fsop.Key) {
 				} else if key.Kind == fsop.KindAccess {
 					fs.dropAttrBelow(n)
 					waits.Go(func() { fs.awaitNamesUnder(n); fs.mayHaveMoved(n) })
+					waits.Go(func() { fs.moves.expect(n) })
 				}
 			case fsop.KindSize:
 				if n.isDir {
 					waits.Go(func() { fs.revokeOwners(n) })
+					waits.Go(func() { fs.moves.catchUp(n) })
 				} else {
 					waits.Go(func() { fs.sizes.revoke(n, key) })
 				}
 			case fsop.KindRun:
-				waits.Go(func() { fs.revokeRun(n) })
+				waits.Go(func() { fs.programs.revoke(n, key) })
 			case fsop.KindData:
 				waits.Go(func() { fs.pages.revoke(n) })
 			case fsop.KindName, fsop.KindListing:

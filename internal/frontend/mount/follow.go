@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"runtime"
@@ -189,7 +190,9 @@ func (ns *names) awaitPlace(r *request, n *node, parent ident.Ino) (standing, er
 				return unmoved, nil
 			}
 		}
-		if again, err := ns.awaitTry(r, n, wait); !again {
+		if again, err := ns.awaitTry(r, n, wait); errors.Is(err, errCannotFollow) && furtherUp {
+			return misplaced, nil
+		} else if !again {
 			return misplaced, err
 		}
 	}
@@ -277,6 +280,9 @@ func (ns *names) awaitTry(r *request, n *node, wait *moveWait) (again bool, _ er
 			ns.trailOf(r.Thread()).setRepeats(true)
 			return false, unix.ESTALE
 		}
+		if errors.Is(err, unix.EACCES) || errors.Is(err, fusedev.ErrNoWayIn) {
+			return false, errCannotFollow
+		}
 		return (err == nil || isBusy(err)) && !forgotten, nil
 	case <-r.Context().Done():
 		return false, unix.EINTR
@@ -358,6 +364,9 @@ func (ns *names) follow(n *node, task *following) {
 }
 
 func isBusy(err error) bool { return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) }
+
+// errCannotFollow is for a user's mount that may not walk to a directory's new place. It lasts until a program has done so.
+var errCannotFollow = fmt.Errorf("the kernel has the directory under its old parent: %w", unix.ESTALE)
 
 var errRemoved = errors.New("the directory has been removed")
 

@@ -114,17 +114,16 @@ func TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock(t *testing.T) {
 }
 
 // No request tells the mount of such a descriptor.
-func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
+func TestTheNewOwnerOfAFolderIsNotRefusedByAMountThatHasMissedTheChown(t *testing.T) {
 	knownbug.Open(t, "S13", "operation not permitted")
 	needRoot(t)
 	a, b := inNewFolder(t, startMount(t), startMount(t))
-	for round := range 200 {
-		name := fmt.Sprint(round)
-		a.mkdirs(name)
-		held := fmt.Sprint("/proc/self/fd/", b.open(name, unix.O_PATH).Fd())
-		must(t, os.Chown(a.path(name), present, present))
-		must(t, as(present, present, nil, func() error { return unix.Chmod(held, 0o700) }))
-	}
+	a.mkdirs("shot")
+	held := fmt.Sprint("/proc/self/fd/", b.open("shot", unix.O_PATH).Fd())
+	b.freeze(t)
+	must(t, os.Chown(a.path("shot"), present, present))
+	defer time.AfterFunc(30*time.Second, func() { _ = b.process.Process.Signal(unix.SIGCONT) }).Stop()
+	must(t, as(present, present, nil, func() error { return unix.Chmod(held, 0o700) }))
 }
 
 // The kernel sends the same INTERRUPT for a timer, whose call must go on waiting.
@@ -148,7 +147,7 @@ func TestAStuckJobThatTheMountCannotSeeCanBeKilled(t *testing.T) {
 
 func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
 	knownbug.Open(t, "N22", "rmdir gave stale file handle")
-	a, b := inNewFolder(t, startMount(t), startBoxed(t))
+	a, b := inNewFolder(t, startMount(t, mount.RuleAwaitFollowers), startBoxed(t))
 	removeWhileExchanged(t, a, b)
 }
 
@@ -168,15 +167,15 @@ func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
 	}
 }
 
-func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
-	knownbug.OnRequest(t, "N25")
-	a, b := inNewFolder(t, startMount(t), startMount(t))
-	a.mkdirs("0")
-	inside := b.open("0", os.O_RDONLY)
-	for round := range 20 {
-		must(t, a.rename(fmt.Sprint(round), fmt.Sprint(round+1)))
-		wantEqual(t, "the path", pathOf(t, inside), b.path(fmt.Sprint(round+1)))
-	}
+func TestGetcwdFollowsAMoveWhileItsMountIsFrozen(t *testing.T) {
+	knownbug.Open(t, "N25", "the path is")
+	a, b := twoMounts(t)
+	a.mkdirs("old")
+	inside := b.open("old", os.O_RDONLY)
+	b.freeze(t)
+	defer b.signal(t, unix.SIGCONT)
+	must(t, a.rename("old", "new"))
+	wantEqual(t, "the path", pathOf(t, inside), b.path("new"))
 }
 
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {

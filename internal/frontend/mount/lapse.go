@@ -109,10 +109,10 @@ func (fs *fileSystem) watchFile(n *node) {
 		fs.spawnUnlessBusy(func() { fs.sizes.growKernel(n) })
 	}
 	// A rename or a chmod then need not wait for this mount to ask for one.
-	if n.watches++; (!covered || n.mustLeaseRun() || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
+	if n.watches++; (!covered || fs.programs.lackLease(n) || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
 		n.renewing = true
 		fs.background.Go(func() {
-			if fs.sizes.lease(fs.ctx, n) != nil || fs.coverRun(fs.ctx, n) != nil {
+			if fs.sizes.lease(fs.ctx, n) != nil || fs.programs.cover(fs.ctx, n) != nil {
 				_ = clock.Sleep(fs.ctx, clock.LeaseTerm) // the file is gone
 			}
 			n.mu.Lock()

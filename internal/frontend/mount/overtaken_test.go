@@ -76,12 +76,16 @@ func TestWithoutAwaitingItsStartATimeoutFollowsARename(t *testing.T) {
 func forEachOvertaking(t *testing.T, judge func(t *testing.T, stale int), omitted ...*rule.Rule) {
 	t.Parallel()
 	omitted = append(omitted, mount.RulePromptForAll, mount.RuleShortFolderTimeout)
+	mounts := func(t *testing.T) (a, b folder) { // A mount that follows the last rename would drop the old name anyway.
+		t.Parallel()
+		return inNewFolder(t, startMount(t, mount.RuleAwaitFollowers), startMount(t, omitted...))
+	}
 	t.Run("of a file here", func(t *testing.T) {
-		a, b := twoMounts(t, omitted...)
+		a, b := mounts(t)
 		judge(t, overtakenNames(t, a, b, b, func(name string) { a.write(name, "") }))
 	})
 	t.Run("of a folder here", func(t *testing.T) {
-		a, b := twoMounts(t, omitted...)
+		a, b := mounts(t)
 		judge(t, overtakenNames(t, a, b, b, func(name string) { a.mkdirs(name) }))
 	})
 	t.Run("of a folder elsewhere", func(t *testing.T) {

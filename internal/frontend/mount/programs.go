@@ -7,72 +7,165 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// program lets other mounts refuse to write a file that runs here, as this one's kernel does (deny_write_access in fs/exec.c).
-// The lease outlasts the program, so that the next start needs no message. A writer has it revoked, to see who takes it again.
-type program struct {
-	runners  []*handle        // that were opened to run it, and are not being released
-	runLease *fsclient.Tenure // under the file's RunKey, or nil
+// programs keeps a file from being run on one mount and written on another, as one kernel does (deny_write_access in
+// fs/exec.c). Each side takes a lease, and has the other side's revoked to see who takes it again.
+type programs struct {
+	*services
+	backed *backedOpens
 }
+
+// program is a node's part of that. The node's lock guards it.
+type program struct {
+	runners, writers party
+	// unwritten is set while no other mount can have the file open for writing. The runners' lease outlasts the program, so
+	// the next start then needs no message.
+	unwritten bool
+	runLeases uint64 // It counts the runners' leases that have begun or ended.
+}
+
+// party is the handles on one side that are not being released.
+type party struct {
+	members []*handle
+	lease   *fsclient.Tenure // or nil
+}
+
+func (p *party) lacksLease() bool { return len(p.members) > 0 && p.lease.Until() == 0 }
 
 func (h *handle) runs() bool { return h.flags&openedToRun != 0 }
 
-// stopRunning comes before a handle is taken away, since a roll call waits for no more than that.
-func (h *handle) stopRunning() {
-	if n := h.node; h.runs() {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.runners = slices.DeleteFunc(n.runners, func(other *handle) bool { return other == h })
+// party returns nil for a handle that is on neither side.
+func (h *handle) party() *party {
+	switch {
+	case h.isFinal():
+	case h.runs():
+		return &h.node.runners
+	case h.writes():
+		return &h.node.writers
+	}
+	return nil
+}
+
+// leaveParty comes before a handle is taken away, since a roll call waits for no more than that.
+func (h *handle) leaveParty() {
+	if p := h.party(); p != nil {
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		p.members = slices.DeleteFunc(p.members, func(other *handle) bool { return other == h })
 	}
 }
 
-// mustLeaseRun needs n.mu.
-func (n *node) mustLeaseRun() bool { return len(n.runners) > 0 && n.runLease.Until() == 0 }
+// setLease needs n.mu.
+func (n *node) setLease(of *party, lease *fsclient.Tenure) {
+	if of.lease = lease; of == &n.runners {
+		n.unwritten = false
+		n.runLeases++
+	}
+}
 
-// coverRun returns once the owner knows that the file runs here, if it does.
-func (fs *fileSystem) coverRun(ctx context.Context, n *node) error {
+func (p *programs) knowsWriters() bool { return level.RollCalls.Open(p.client.Level()) }
+
+// lackLease needs n.mu.
+func (p *programs) lackLease(n *node) bool {
+	return n.runners.lacksLease() || n.writers.lacksLease() && p.knowsWriters()
+}
+
+// cover returns once the owner knows whether the file is run or written here.
+func (p *programs) cover(ctx context.Context, n *node) error {
+	if err := p.lease(ctx, n, &n.runners, p.client.LeaseRun); err != nil || !p.knowsWriters() {
+		return err
+	}
+	return p.lease(ctx, n, &n.writers, p.client.LeaseWriting)
+}
+
+func (p *programs) lease(ctx context.Context, n *node, side *party, ask func(context.Context, ident.Ino) (fsclient.Lease, error)) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for pause := newBackoff(); n.mustLeaseRun(); {
+	for pause := newBackoff(); side.lacksLease(); {
 		n.mu.Unlock()
 		lease, err := fsclient.Lease{}, pause(ctx)
 		if err == nil {
-			lease, err = fs.client.LeaseRun(ctx, n.ino)
+			lease, err = ask(ctx, n.ino)
 		}
 		if n.mu.Lock(); err != nil {
 			return err
 		}
 		if tenure := lease.Standing(); tenure != nil {
-			n.runLease = tenure
+			n.setLease(side, tenure)
 		}
 	}
 	return nil
 }
 
-// revokeRun answers a writer's roll call.
-func (fs *fileSystem) revokeRun(n *node) {
-	n.mu.Lock()
-	runs := len(n.runners) > 0
-	if n.mu.Unlock(); runs {
-		ended, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm/3) // after that it counts as running
-		defer cancel()
-		_, _ = fs.backed.awaitReleases(ended, clock.LeaseTerm, func(h *handle) bool { return h.node == n && h.runs() })
-	}
-	n.mu.Lock()
-	n.runLease = nil // only now, or the watch would lease it for a program that has ended
-	n.mu.Unlock()
-	ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
-	defer cancel()
-	_ = fs.coverRun(ctx, n) // the watch tries again
-}
-
-// checkNotRun comes before an open of a file that exists.
-func (fs *fileSystem) checkNotRun(r *request, file *fsop.Attr, flags uint32) error {
-	if accessFor(flags)&unix.W_OK == 0 {
+// admit fails with ETXTBSY if another mount is on the other side of a new handle.
+func (p *programs) admit(r *request, h *handle) error {
+	ctx, n := r.Context(), h.node
+	if !h.runs() && accessFor(h.flags)&unix.W_OK == 0 {
 		return nil
 	}
-	return fs.client.CheckNotRun(r.Context(), file)
+	switch known, err := p.client.Offers(ctx, level.RollCalls); {
+	case err != nil:
+		return err
+	case h.runs():
+		return p.admitRunner(ctx, n)
+	case r.Op() != fusedev.Open && h.flags&openedByMaker != 0:
+		if n.lastAttr().Mode&0o111 == 0 { // The watch takes the lease if the file stays open, and so does a chmod.
+			return nil
+		}
+	case !known || !h.writes():
+		return p.client.CheckNotRun(ctx, new(n.lastAttr()))
+	default:
+		lease, err := p.client.BeginWriting(ctx, n.ino)
+		if err != nil {
+			return err
+		}
+		n.mu.Lock()
+		n.setLease(&n.writers, lease.Standing())
+		n.mu.Unlock()
+	}
+	return p.cover(ctx, n)
+}
+
+func (p *programs) admitRunner(ctx context.Context, n *node) error {
+	if err := p.cover(ctx, n); err != nil || !p.knowsWriters() {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.unwritten {
+		return nil
+	}
+	before := n.runLeases
+	n.mu.Unlock()
+	err := p.client.CheckNotWritten(ctx, n.ino)
+	n.mu.Lock()
+	n.unwritten = err == nil && n.runLeases == before
+	return err
+}
+
+// revoke answers a roll call.
+func (p *programs) revoke(n *node, key fsop.Key) {
+	side := &n.runners
+	if key == fsop.WritingKey(n.ino) {
+		side = &n.writers
+	}
+	n.mu.Lock()
+	present := len(side.members) > 0
+	if n.mu.Unlock(); present {
+		ended, cancel := context.WithTimeout(p.ctx, clock.LeaseTerm/3) // after that they count as open
+		defer cancel()
+		_, _ = p.backed.awaitReleases(ended, clock.LeaseTerm, func(h *handle) bool { return h.party() == side })
+	}
+	n.mu.Lock()
+	n.setLease(side, nil) // only now, or the watch would lease it for a handle that has been closed
+	n.mu.Unlock()
+	ctx, cancel := context.WithTimeout(p.ctx, clock.LeaseTerm)
+	defer cancel()
+	_ = p.cover(ctx, n) // the watch tries again
 }

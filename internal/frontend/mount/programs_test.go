@@ -13,11 +13,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
 
-// install makes a copy of sleep.
+// install makes a copy of sleep. This process must not have it open for writing, since any test's child would inherit that.
 func (f folder) install(name string) {
 	f.t.Helper()
-	sleep, err := os.ReadFile("/bin/sleep")
-	must(f.t, errors.Join(err, os.WriteFile(f.path(name), sleep, 0o755)))
+	if said, err := exec.Command("cp", "/bin/sleep", f.path(name)).CombinedOutput(); err != nil {
+		f.t.Fatalf("%v: %s", err, said)
+	}
 }
 
 func (f folder) start(name string) (stop func()) {
@@ -62,4 +63,31 @@ func TestAProgramIsProtectedAfterScalingAndFailover(t *testing.T) {
 	f.fault(devcluster.Kill, "nodes")
 	f.fault(devcluster.Start, "nodes")
 	eventually(t, "a new owner keeps writers out", func() bool { return errors.Is(f.a.create("sleep", 0), unix.ETXTBSY) })
+}
+
+func TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted(t *testing.T) {
+	a, b := twoMounts(t)
+	a.install("sleep")
+	// A shell has the file open, since any test's child would inherit this process's descriptor for a moment.
+	for name, script := range map[string]string{"sleep": "exec 3>>sleep", "new": "exec 3>new; cat sleep >&3; chmod +x new"} {
+		run := func() error { return exec.Command(b.path(name), "0").Run() }
+		_ = run() // The mount then has the lease of an earlier start.
+		writer := exec.Command("sh", "-ec", script+"; echo; cat")
+		writer.Dir = a.root
+		input, inputErr := writer.StdinPipe()
+		output, outputErr := writer.StdoutPipe()
+		must(t, errors.Join(inputErr, outputErr, writer.Start(), errorOf(output.Read(make([]byte, 1)))))
+		refusal := run()
+		must(t, errors.Join(input.Close(), writer.Wait()))
+		wantError(t, refusal, unix.ETXTBSY)
+		must(t, run())
+	}
+}
+
+func TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten(t *testing.T) {
+	a, b := twoMounts(t)
+	a.install("sleep")
+	b.start("sleep")
+	must(t, os.Chmod(a.path("sleep"), 0o644))
+	wantError(t, a.create("sleep", 0), unix.ETXTBSY)
 }

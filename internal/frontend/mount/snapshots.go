@@ -3,13 +3,17 @@ package mount
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -17,15 +21,45 @@ import (
 )
 
 // snapshots serves fsop.SnapshotsDir and all that is below it. It takes no lease and keeps no handle. The kernel may keep
-// everything for ever, except the names of that folder and of the snapshots in it.
+// everything for ever, except that folder itself and the names of the snapshots in it.
 type snapshots struct {
 	unchanging
 	nodes pastNodes
 	acls  *acls
+	stamp atomic.Pointer[folderStamp] // or nil
+}
+
+// folderStamp is the time that fsop.SnapshotsDir shows, and for how long that may be used.
+type folderStamp struct {
+	time  fsop.Time
+	until clock.Instant
 }
 
 // snapshotsAttr describes fsop.SnapshotsDir. A link count of one tells find that it does not count the folders in it.
 var snapshotsAttr = fsop.Attr{Ino: pastInode{}.shownIno(), Mode: unix.S_IFDIR | 0o555, Nlink: 1}
+
+// folderAttr adds the times, by which the clients of a gateway tell whether their listing is old. Their second is that of the
+// newest snapshot. The rest is a hash of all the numbers, so that a deletion changes it too, and all mounts agree.
+func (s *snapshots) folderAttr(ctx context.Context) (*fsop.Attr, error) {
+	stamp, now := s.stamp.Load(), leaseClock.Now()
+	if stamp == nil || now >= stamp.until {
+		all, err := s.client.Snapshots(ctx, "")
+		if err != nil {
+			return nil, err
+		}
+		const second = fsop.Time(time.Second)
+		var newest fsop.Time
+		var numbers []byte
+		for _, one := range all {
+			newest, numbers = max(newest, one.At), binary.LittleEndian.AppendUint64(numbers, uint64(one.Number))
+		}
+		stamp = &folderStamp{newest/second*second + fsop.Time(crc32.ChecksumIEEE(numbers))%second, now.Add(fsop.SnapshotNameTerm)}
+		s.stamp.Store(stamp)
+	}
+	attr := snapshotsAttr
+	attr.Mtime, attr.Ctime = stamp.time, stamp.time
+	return &attr, nil
+}
 
 // claims reports whether a request is for the snapshots to answer. A real entry in the root hides them.
 func (s *snapshots) claims(r *request) (bool, error) {
@@ -84,8 +118,11 @@ func (s *snapshots) answer(r *request) error {
 		}
 	case fusedev.Lookup, fusedev.Getattr, fusedev.Readlink, fusedev.Open, fusedev.Opendir, fusedev.Read, fusedev.Readdir, fusedev.Lseek, fusedev.Getxattr, fusedev.Listxattr:
 		if r.Node() == fusedev.RootID {
-			s.replyWith(r, snapshotsFolder, &snapshotsAttr, false)
-			return nil
+			attr, err := s.folderAttr(r.Context())
+			if err == nil {
+				s.replyWith(r, snapshotsFolder, attr, false)
+			}
+			return err
 		} else if r.Node() == snapshotsFolder {
 			return s.readFolder(r)
 		} else if n := s.nodes.node(r.Node()); n != nil {
@@ -113,7 +150,11 @@ func (s *snapshots) readFolder(r *request) error {
 		}
 		return err
 	case fusedev.Getattr:
-		s.replyAttr(r, &snapshotsAttr)
+		attr, err := s.folderAttr(r.Context())
+		if err != nil {
+			return err
+		}
+		s.replyAttr(r, attr)
 	case fusedev.Opendir:
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
 	case fusedev.Readdir:
@@ -216,7 +257,7 @@ func (s *snapshots) lookup(r *request, dir *pastNode, attr *fsop.Attr) error {
 }
 
 func (s *snapshots) attrTimeout(attr *fsop.Attr) time.Duration {
-	if s.keepsAttr(attr) {
+	if s.keepsAttr(attr) && attr.Ino != snapshotsAttr.Ino {
 		return forever
 	}
 	return 0

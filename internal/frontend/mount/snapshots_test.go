@@ -113,3 +113,12 @@ func TestASnapshotRefusesEveryChange(t *testing.T) {
 	wantError(t, os.Link(file, a.path("out")), unix.EXDEV)
 	a.wantContent("file", "bytes")
 }
+
+func TestTheFolderOfSnapshotsChangesItsTimeWithItsEntries(t *testing.T) {
+	_, _, a, shoal := ownCluster(t)
+	for _, command := range []string{"create first", "create second", "delete first"} {
+		before := a.stat(".snapshots").Ctim
+		shoal(strings.Fields("snapshot " + command)...)
+		eventually(t, "the time shows "+command, func() bool { return a.stat(".snapshots").Ctim != before })
+	}
+}

@@ -64,6 +64,9 @@ func SizeKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindSize} }
 // RunKey returns the key of a file's use as a program.
 func RunKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindRun} }
 
+// WritingKey returns the key of those who may have a file open for writing. It is revoked and retaken as RunKey is.
+func WritingKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindRun, Name: 1} }
+
 // OpenKey returns the key under which a file's users are noted.
 func OpenKey(file ident.Ino) Key { return Key{Ino: file, Kind: KindOpen} }
 

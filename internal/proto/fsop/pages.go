@@ -17,10 +17,20 @@ var (
 	LeaseOwners = wire.Method[InodeRequest, StatReply]{ID: 249, Name: "lease-owners", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 )
 
-// A kernel refuses to write a program that it runs, and these let other clients do the same.
+// A kernel refuses to write a program that it runs, and the reverse. These let other clients do the same.
 var (
 	// LeaseRun is LeaseSize for KindRun.
 	LeaseRun = wire.Method[InodeRequest, StatReply]{ID: 242, Name: "lease-run", Role: creds.ReadOnly, Confined: wire.ByInodes, Inline: true}
 	// CheckNotRun revokes KindRun, and fails with ETXTBSY if another client leases it again.
 	CheckNotRun = wire.Method[InodeRequest, wire.Empty]{ID: 243, Name: "check-not-run", Role: creds.ReadOnly, Confined: wire.ByInodes}
+	// LeaseWriting is LeaseRun for WritingKey. It and the two that follow need level.RollCalls.
+	LeaseWriting = wire.Method[InodeRequest, StatReply]{ID: 244, Name: "lease-writing", Role: creds.Client, Confined: wire.ByInodes, Inline: true}
+	// BeginWriting is LeaseWriting with a CheckNotRun before and after it.
+	BeginWriting = wire.Method[InodeRequest, StatReply]{ID: 245, Name: "begin-writing", Role: creds.Client, Confined: wire.ByInodes}
+	// CheckNotWritten is CheckNotRun for WritingKey.
+	CheckNotWritten = wire.Method[InodeRequest, wire.Empty]{ID: 246, Name: "check-not-written", Role: creds.ReadOnly, Confined: wire.ByInodes}
 )
+
+// AwaitFollowers comes after a directory's rename. It revokes the lease of LeaseOwners, whose holders show their kernels the new
+// place before they confirm. It needs level.RollCalls.
+var AwaitFollowers = wire.Method[InodeRequest, wire.Empty]{ID: 247, Name: "await-followers", Role: creds.Client, Confined: wire.ByInodes}

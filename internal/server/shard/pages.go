@@ -108,11 +108,6 @@ func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.St
 	return o.leaseRetaken(ctx, req, fsop.SizeKey(req.Ino))
 }
 
-// leaseRun gives a mount the lease that says that it runs a file as a program.
-func (o *owner) leaseRun(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
-	return o.leaseRetaken(ctx, req, fsop.RunKey(req.Ino))
-}
-
 // leaseRetaken grants a lease that its holder takes again at once after a revocation. It adds the lease on the file's bytes
 // if nothing is about to change them.
 func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fsop.Key) (*fsop.StatReply, error) {
@@ -153,17 +148,6 @@ func (o *owner) leaseOwners(ctx context.Context, req *fsop.InodeRequest) (*fsop.
 		reply.Inode, reply.Grant = *inode, o.leases.Insist(req.Holder, fsop.SizeKey(req.Ino))
 		return nil
 	})
-}
-
-// checkNotRun fails with ETXTBSY if another client runs the file as a program.
-func (o *owner) checkNotRun(ctx context.Context, req *fsop.InodeRequest) (*wire.Empty, error) {
-	switch runs, err := o.leases.RollCall(ctx, fsop.RunKey(req.Ino), req.Holder); {
-	case err != nil || !o.commits.MayReply():
-		return nil, o.notOwnerError()
-	case runs:
-		return nil, syscall.ETXTBSY
-	}
-	return &wire.Empty{}, nil
 }
 
 // mayResize reports whether a request can change a file's size or owners, or make bytes that rest on an earlier such change.

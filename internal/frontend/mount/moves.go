@@ -1,0 +1,72 @@
+package mount
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+)
+
+// RuleAwaitFollowers is what makes getcwd show another mount's rename at once. Leaving it out stands for the Go client.
+var RuleAwaitFollowers = rule.Declare("a folder's rename waits for the mounts that follow it")
+
+// moves has a folder's rename return only once getcwd shows it on the other mounts. A rename revokes the folder's AccessKey
+// before it is made. A mount that uses the folder then takes the lease on its owners, which the renamer has revoked afterwards.
+type moves struct {
+	*names
+	// announcing counts this mount's renames that wait for others. Each keeps locks that the kernel needs to move a folder.
+	announcing atomic.Int32
+}
+
+// announce follows this mount's own rename of a node, which may be nil.
+func (m *moves) announce(ctx context.Context, n *node) {
+	if n == nil || !n.isDir || !level.RollCalls.Open(m.client.Level()) || !RuleAwaitFollowers.Kept() {
+		return
+	}
+	m.announcing.Add(1)
+	defer m.announcing.Add(-1)
+	_ = m.client.AwaitFollowers(ctx, n.ino) // The rename has been made.
+	m.expect(n)
+}
+
+// expect is for the revocation of a folder's AccessKey. It also follows each move, after which that key is withheld for a while.
+func (m *moves) expect(n *node) {
+	m.mu.RLock()
+	_, used := m.recent[n]
+	used = used && n.parent != nil && !n.movedHere
+	if m.mu.RUnlock(); used && level.RollCalls.Open(m.client.Level()) {
+		ctx, cancel := context.WithTimeout(m.ctx, clock.LeaseTerm/3)
+		defer cancel()
+		_, _, _ = m.client.LeaseOwners(ctx, n.ino) // The mount follows by itself in any case.
+	}
+}
+
+// catchUp waits for a try to follow that has begun after the call. It gives up while this mount announces a move, since two
+// renames would otherwise wait for each other, and after followWait, since a job may have a lock that the move needs.
+func (m *moves) catchUp(n *node) {
+	defer m.expect(n)
+	giveUp, look := time.After(followWait), time.NewTicker(bounceAfter)
+	defer look.Stop()
+	for range 2 {
+		m.mu.Lock()
+		task := m.followLocked(n)
+		if task == nil {
+			m.mu.Unlock()
+			return
+		}
+		settled := task.settled
+		m.mu.Unlock()
+		for settled != nil && m.announcing.Load() == 0 {
+			select {
+			case <-settled:
+				settled = nil
+			case <-look.C:
+			case <-giveUp:
+				return
+			}
+		}
+	}
+}

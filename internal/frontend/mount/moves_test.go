@@ -1,0 +1,98 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+)
+
+// enter stands for chdir, which does not open its folder.
+func (f folder) enter(name string) *os.File {
+	dir := f.open(name, unix.O_PATH)
+	must(f.t, unix.Faccessat(int(dir.Fd()), ".", unix.X_OK, 0))
+	return dir
+}
+
+// A mount that is starved for a second lets the rename go on, so only prompt renames count.
+func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("0", "1", "0/0")
+	name := func(round int) string { return fmt.Sprint(round/2%2, "/", round) }
+	inside := b.enter(name(0))
+	for round, prompt := 0, 0; prompt < 20; round++ {
+		began := time.Now()
+		if must(t, a.rename(name(round), name(round+1))); time.Since(began) < time.Second {
+			wantEqual(t, "the path", pathOf(t, inside), b.path(name(round+1)))
+			prompt++
+		} else if round > 200 {
+			t.Fatal("the renames are slow")
+		}
+	}
+}
+
+func TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn(t *testing.T) {
+	a, b := twoMounts(t)
+	a.mkdirs("0", "1", "0/a", "0/b")
+	var movers errgroup.Group
+	for name, f := range map[string]folder{"a": a, "b": b} {
+		f.enter("0/a")
+		f.enter("0/b")
+		defer f.awaitPath(f.enter("0/"+name), "0/"+name)
+	}
+	for name, f := range map[string]folder{"a": a, "b": b} {
+		movers.Go(func() (err error) {
+			for round := range 20 {
+				err = errors.Join(err, f.rename(fmt.Sprint(round%2, "/", name), fmt.Sprint(1-round%2, "/", name)))
+			}
+			return err
+		})
+	}
+	must(t, movers.Wait())
+}
+
+// It stands for a user's mount that may not walk to the folder's new place, too.
+func TestAMountThatCannotFollowAMoveGivesNoOldParent(t *testing.T) {
+	a, b := twoMounts(t, fusedev.RuleMountAgain)
+	a.mkdirs("old", "new", "old/shot")
+	a.write("old/camera", "")
+	b = b.detach()
+	inside := b.enter("old/shot")
+	must(t, a.rename("old/shot", "new/shot"))
+	wantError(t, unix.Fstatat(int(inside.Fd()), "../camera", new(unix.Stat_t), 0), unix.ESTALE)
+	b.stat("new/shot")
+	wantError(t, unix.Fstatat(int(inside.Fd()), "../camera", new(unix.Stat_t), 0), unix.ENOENT)
+}
+
+func TestGetcwdLagsIfARenameWaitsForNoFollower(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleAwaitFollowers)
+	a.mkdirs("0")
+	inside, round := a.enter("0"), 0
+	eventually(t, "the path is old", func() bool {
+		round++
+		must(t, b.rename(fmt.Sprint(round-1), fmt.Sprint(round)))
+		return pathOf(t, inside) != a.path(fmt.Sprint(round))
+	})
+}
+
+// A chown revokes the same lease as a rename, and only prompt ones count here too.
+func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t)
+	for round, prompt := 0, 0; prompt < 200; round++ {
+		name := fmt.Sprint(round)
+		a.mkdirs(name)
+		held, began := fmt.Sprint("/proc/self/fd/", b.open(name, unix.O_PATH).Fd()), time.Now()
+		if must(t, os.Chown(a.path(name), present, present)); time.Since(began) < time.Second {
+			must(t, as(present, present, nil, func() error { return unix.Chmod(held, 0o700) }))
+			prompt++
+		}
+	}
+}
