@@ -6,11 +6,11 @@
 
 **Cause.** Only a later write proves that an earlier one was synced. A bad last write looks just like one that the crash has torn, which is the normal result of a power cut and must not strand a shard. A node probes its disk four times a second, so the writes of the last 250 ms before the crash were exposed. So were older ones, if the damage took the writes after them too.
 
-**Fix, for all but the last milliseconds.** Just after a sync, the volume writes one sector in a file of its own, which says how far the latest log files are synced. A flaw before that point is damage. A proof that is itself damaged counts as a possible loss.
-A crash cannot make the proof claim too much, since it follows the sync. No answer waits for it, and a busy volume writes at most one in 10 ms. It names 24 files, since the one before the newest may not have its index yet.
+**Fix.** Just after a sync, the volume writes one sector in a file of its own, which says how far the latest log files are synced. A flaw before that point is damage. A proof that is itself damaged counts as a possible loss.
+A crash cannot make the proof claim too much, since it follows the sync. No record counts as durable, and no answer leaves, until a proof covers it. It names 24 files, since the one before the newest may not have its index yet.
 
-**What is left, and why.** The write is lost unseen if it is damaged on both disks, and either of the two crashes before its proof is stored: within 10 ms and one sync. Whatever was synced last before an answer, damage to it equals a crash during that sync, when nothing had been acknowledged.
-An answer that waited for the proof would close the gap, since a proof is one sector and cannot be torn. That would add a sync to every change, to report a loss that takes damaged disks in two zones, and it would not prevent the loss. A client that saw the write [can still report it](J14-two-old-disks.md).
+**The last milliseconds.** At first no answer waited, and a busy volume wrote one proof in 10 ms. We passed the second sync over for speed, since it only reports a loss that takes damaged disks in two zones.
+But one damaged disk is enough if the other holder is declared lost, so answers now wait. A proof is one sector, and cannot be torn. If the file system has no room even to overwrite it, answers go on under the older proof.
 
 **What was built, and failed.**
 
@@ -18,6 +18,7 @@ An answer that waited for the proof would close the gap, since a proof is one se
 | --- | --- |
 | A last record whose frame is sound and whose body is not counts as a loss | The test below passes. But plain crashes leave such records: `volume.TestCrashKeepsWhatWasSynced` failed at its first seed. A power cut under load would often need a salvage |
 | It counts as a loss only if one flipped bit explains its checksum | The test passes, and so do the crashes. With two flipped bits the write is lost unseen again, as it would be with a bad sector. Disks correct single bits themselves, so this would have mended the test and little else |
+| Each batch writes its proof before the next batch begins | A busy disk makes half as many batches, and `journal.TestASmallChangeDoesNotWaitForTheQueueOfPayloads` failed. The proof is now written beside the next batch |
 
 **What was passed over.**
 
@@ -50,6 +51,16 @@ The check errs on the safe side. An older copy of the proof, or of a file that i
 
 **Tests.** `volume.TestNoLogFileIsLostUnseen` harms each file of a log in six ways, and `volume.TestNoCrashWhileFilesComeAndGoIsALoss` cuts the power 600 times. Each also runs without its rule.
 `volume.TestNoPairOfBadSectorsLosesARecordUnseen` and `journal.TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater` run with and without the rule. `volume.TestNoCrashMakesTheProofClaimALoss` cuts the power under load, and every seed of both simulators fails if a node
-finds a flaw on a disk that nobody has damaged. `journal.TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed` shows what is left, and is marked as expected to fail.
+finds a flaw on a disk that nobody has damaged. `journal.TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed` and `TestDamageToTheLastWriteIsNoticedThoughItsOtherHolderIsDeclaredLost` fail unless answers wait.
 
-**Cost.** Up to 100 more syncs a second on each busy node, one more for each batch of freed files, and none on an idle node. The folder's version becomes 3. One trap: a displaced folder was put back in reverse order of names so that the identity came first, and `proof` sorts after it.
+**What waiting costs.** Each figure is from one of three alternating runs, with three nodes and their mounts on three cores of a busy machine. A bare sync took 0.17 to 0.25 ms.
+Render night ran 4 tasks a second for 12 s, with small frames and no resize, so its slowest task stands for the p99.
+
+| | Before | Waiting | Waiting, with batches in turn |
+| --- | --- | --- | --- |
+| A lone 4 KiB write, median in ms | 0.94, 0.99, 1.12 | 1.37, 1.03, 1.17 | 1.31, 1.11, 1.54 |
+| Render night, median wait in ms | 322, 370, 337 | 393, 510, 435 | not run |
+| Render night, slowest task in ms | 603, 639, 628 | 757, 995, 884 | not run |
+| Tasks per CPU-second | 2.73, 2.69, 2.30 | 2.50, 2.12, 2.31 | not run |
+
+**Cost.** Up to one more sync for each batch, one more for each batch of freed files, and none on an idle node. The folder's version becomes 3. One trap: a displaced folder was put back in reverse order of names so that the identity came first, and `proof` sorts after it.

@@ -120,10 +120,8 @@ func TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater(t *testing.
 	}
 }
 
-// The power fails while the proofs are being written. So each volume takes the record for one that the crash has torn, and
-// that was never acknowledged.
+// The power fails just as the record is acknowledged.
 func TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed(t *testing.T) {
-	knownbug.Open(t, "J13", "the log holds [], not")
 	if err := loseOnBothHolders(t, 0, func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) }); err != nil {
 		t.Error(err)
 	}
@@ -144,7 +142,7 @@ func loseOnBothHolders(t *testing.T, after time.Duration, lose func(disk *volume
 		time.Sleep(time.Second)
 		before := map[string]volume.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
 		for name := range before {
-			w.nodes[name].disk.SetLatency(2 * time.Millisecond) // so that an acknowledgment always outruns its proof
+			w.nodes[name].disk.SetLatency(2 * time.Millisecond) // so that an acknowledgment that did not wait would outrun its proof
 		}
 		w.reach("o0", "r1", "r2")
 		w.write(first, "x")
@@ -161,6 +159,24 @@ func loseOnBothHolders(t *testing.T, after time.Duration, lose func(disk *volume
 		}
 	})
 	return violation
+}
+
+func TestDamageToTheLastWriteIsNoticedThoughItsOtherHolderIsDeclaredLost(t *testing.T) {
+	small.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		w.report(first)
+		time.Sleep(time.Second)
+		w.nodes["r1"].disk.SetLatency(2 * time.Millisecond)
+		w.reach("o0", "r1", "r2")
+		w.check(first.Wait(w.within(time.Second), first.Append([]byte("doomed"), nil)))
+		for _, name := range []string{"o0", "r1", "r2"} {
+			w.kill(name)
+		}
+		w.nodes["r1"].disk.Damage([]byte("doomed"))
+		w.change(func(c *config.Config) { c.Lost = w.volumes([]string{"r2"}) })
+		w.restart("r0", "r1")
+		w.check(waitsForASalvage(w, "doomed"))
+	})
 }
 
 func TestAHeaderThatIsDamagedInEveryCopyStrandsTheShard(t *testing.T) {

@@ -90,3 +90,16 @@ func TestUndoingLostWritesTakesNoOtherByte(t *testing.T) {
 		}
 	})
 }
+
+func TestASharedLayerThatHasMovedIsNotInItsOldPack(t *testing.T) {
+	old, moved := chunk.Location{Pack: chunk.Object{Epoch: 1}}, chunk.Location{Pack: chunk.Object{Epoch: 2}}
+	name := chunk.Name{Ino: 7, Version: 3}
+	view := View{Map: plainMap{
+		packKey(chunk.Object{Epoch: 3}):             encode(&packUse{}),
+		string(layerKey(name.Ino, 0, name.Version)): encode(&Layer{Version: name.Version, Location: old}),
+		pieceKey(name.Layer()):                      encode(&piece{Location: moved, Users: 1}),
+	}}
+	if inos, err := view.FilesInPacks(func(pack chunk.Object) bool { return pack != moved.Pack }); err != nil || len(inos) > 0 {
+		t.Errorf("files %v count as damaged: %v", inos, err)
+	}
+}

@@ -51,6 +51,16 @@ type waiter struct {
 	done    func(error)
 }
 
+// takeDue removes the waiters for up to so many changes from a queue, or after a failure all.
+func takeDue(queue *[]waiter, changes uint64, failure error) []waiter {
+	all, due := *queue, 0
+	for due < len(all) && (failure != nil || all[due].changes <= changes) {
+		due++
+	}
+	*queue = slices.Clone(all[due:])
+	return all[:due]
+}
+
 // Sync returns once every change made before the call is durable. Even if it fails, the volume has done with their slices.
 func (v *Volume) Sync() error {
 	outcome := make(chan error, 1)
@@ -61,7 +71,11 @@ func (v *Volume) Sync() error {
 // SyncThen is Sync for a caller that does not wait. done may be called before it returns, and must not block.
 func (v *Volume) SyncThen(done func(error)) {
 	v.mu.Lock()
-	if err := v.err; err == nil && v.synced == v.enqueued || err != nil && !v.writing {
+	if err := v.err; err == nil && v.synced == v.enqueued && v.prover.proven < v.prover.owed {
+		v.prover.waiters = append(v.prover.waiters, waiter{v.prover.owed, done})
+		v.mu.Unlock()
+		return
+	} else if err == nil && v.synced == v.enqueued || err != nil && !v.writing {
 		v.mu.Unlock()
 		done(err)
 		return
@@ -78,7 +92,8 @@ func (v *Volume) SyncThen(done func(error)) {
 func (v *Volume) Hung(timeout time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return !v.writeBegan.IsZero() && time.Since(v.writeBegan) > timeout
+	late := func(began time.Time) bool { return !began.IsZero() && time.Since(began) > timeout }
+	return late(v.writeBegan) || late(v.prover.began)
 }
 
 // startCommit runs commit on another goroutine. Those are reused, since a new one would grow its stack as it answered.
@@ -110,12 +125,14 @@ func (v *Volume) commit() {
 		}
 	}
 	v.writeBegan = time.Time{}
-	err, over := v.err, 0
-	for over < len(v.waiters) && (err != nil || v.waiters[over].changes <= v.synced) {
-		over++
+	err := v.err
+	told := takeDue(&v.waiters, v.synced, err)
+	if p := &v.prover; err == nil && p.proven < p.owed {
+		for _, w := range told {
+			p.waiters = append(p.waiters, waiter{p.owed, w.done})
+		}
+		told = nil
 	}
-	told := v.waiters[:over]
-	v.waiters = slices.Clone(v.waiters[over:])
 	if v.writing = len(v.waiters) > 0; v.writing {
 		v.startCommit()
 	} else {
@@ -152,15 +169,14 @@ func (v *Volume) writeBatch() error {
 		return err
 	}
 
-	needsProof := slices.ContainsFunc(batch, func(q queued) bool { return !q.stream.dropped }) // a probe needs none
 	for i, e := range v.buffer.entries {
 		file.index = slices.Grow(file.index, entrySize)[:len(file.index)+entrySize]
 		e.put(file.index[len(file.index)-entrySize:])
 		file.end += e.size()
+		if s := batch[i].stream; !s.dropped { // A probe needs no proof.
+			v.prover.owe(s, v.synced+uint64(count))
+		}
 		v.apply(batch[i], place{file.number, e.extent})
-	}
-	if needsProof {
-		v.prover.wake()
 	}
 	v.queue = slices.Delete(v.queue, 0, count)
 	v.queuedBytes -= bytes

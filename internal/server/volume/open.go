@@ -49,6 +49,9 @@ func Open(o Options) (*Volume, error) {
 	if err := v.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("journal folder %s: %w", o.Disk, err), v.Close())
 	}
+	v.mu.Lock()
+	v.prover.shown = map[*stream]State{}
+	v.mu.Unlock()
 	v.wakeJanitor()
 	v.background.Go(v.runJanitor)
 	v.background.Go(v.runProver)

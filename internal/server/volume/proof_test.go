@@ -10,6 +10,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
+// proofTime is ample time for the first proof, for which nobody waits.
+const proofTime = 10 * time.Millisecond
+
 // silentLosses ruins every sector of a small log and its proof, alone and with each other one. It returns the ways in which
 // a record that was synced is then gone, with no word of that.
 func silentLosses(t *testing.T, ruin byte) (silent []string) {
@@ -22,7 +25,7 @@ func silentLosses(t *testing.T, ruin byte) (silent []string) {
 			check(t, v.Append(stream1, pos+1, Record{Header: []byte{byte(pos)}, Payload: slices.Repeat([]byte{1}, 400)}))
 			check(t, v.Sync())
 		}
-		time.Sleep(proofEvery)
+		time.Sleep(proofTime)
 		synctest.Wait()
 		type place struct {
 			file   string
@@ -42,7 +45,7 @@ func silentLosses(t *testing.T, ruin byte) (silent []string) {
 				}
 				for restart := range 2 { // the first writes another proof
 					v = open(t, disk)
-					time.Sleep(proofEvery)
+					time.Sleep(proofTime)
 					_, state := v.State(stream1)
 					if state.Last < records && !v.MayHaveLost(stream1) {
 						silent = append(silent, fmt.Sprint(one, other, restart))
@@ -74,7 +77,7 @@ func TestALogFileThatIsCutShortIsALoss(t *testing.T) {
 		write(t, v, stream1, 2)
 		end := v.active.end
 		write(t, v, stream1, 1)
-		time.Sleep(2 * proofEvery)
+		time.Sleep(2 * proofTime)
 		check(t, v.active.Resize(end))
 		if !reopen(t, v).MayHaveLost(stream1) {
 			t.Error("the last record is gone unseen")
@@ -82,15 +85,23 @@ func TestALogFileThatIsCutShortIsALoss(t *testing.T) {
 	})
 }
 
-func TestNoSyncWaitsForTheProof(t *testing.T) {
+func TestASyncWaitsForItsProofAndTheNextWriteDoesNot(t *testing.T) {
 	inMemory(t, 1, func(t *testing.T, disk *Memory) {
 		v := open(t, disk)
 		v.KeepProof()
 		write(t, v, stream1, 1)
 		disk.SetLatency(time.Millisecond)
-		began := time.Now()
-		if write(t, v, stream1, 20); time.Since(began) != 20*time.Millisecond {
-			t.Errorf("20 syncs of a millisecond took %v", time.Since(began))
+		began, took := time.Now(), make(chan time.Duration, 2)
+		for pos := ident.Pos(2); pos <= 3; pos++ {
+			check(t, v.Append(stream1, pos, Record{Header: []byte{1}}))
+			v.SyncThen(func(error) { took <- time.Since(began) })
+			time.Sleep(3 * time.Millisecond / 4)
+		}
+		if _, durable := v.State(stream1); durable.Last != 1 {
+			t.Errorf("record %d counts as durable without a proof", durable.Last)
+		}
+		if first, second := <-took, <-took; first != 2*time.Millisecond || second != 3*time.Millisecond {
+			t.Errorf("with writes of a millisecond, the answers came after %v and %v", first, second)
 		}
 	})
 }
@@ -101,7 +112,7 @@ func TestAFolderGetsVersion3OnlyWithItsProof(t *testing.T) {
 			t.Helper()
 			v := open(t, disk)
 			write(t, v, stream1, 1)
-			time.Sleep(2 * proofEvery)
+			time.Sleep(2 * proofTime)
 			names, err := disk.List()
 			if check(t, err); v.version != version || slices.Contains(names, proofFile) != hasProof || v.MayHaveLost(stream1) {
 				t.Fatalf("the folder has version %d and the files %v, and may have lost records: %v", v.version, names, v.MayHaveLost(stream1))
@@ -120,7 +131,7 @@ func TestAFolderGetsVersion3OnlyWithItsProof(t *testing.T) {
 
 		v = expectFolder(2, true)
 		v.KeepProof()
-		time.Sleep(proofEvery)
+		time.Sleep(proofTime)
 		check(t, v.Close())
 		v = expectFolder(3, true)
 		check(t, disk.Remove(proofFile))

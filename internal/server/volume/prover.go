@@ -3,19 +3,24 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 )
 
-// proofEvery bounds the share of a busy disk's syncs that go to proofs.
-const proofEvery = 10 * time.Millisecond
-
-// prover is the state of the goroutine that keeps the proof up to date.
+// prover is the state of the goroutine that keeps the proof up to date. Until a proof covers a write, damage to that would pass
+// for a torn write. So nobody learns that it is durable before then, though the next write goes on meanwhile.
 type prover struct {
 	outdated chan struct{} // wakes it
 
-	// Volume.mu guards these two.
+	// Volume.mu guards these.
 	wanted  bool                   // the folder has, or is to get, a proof
 	freeing [recycledAtOnce]uint64 // as in proof
+	// Of the changes that Volume.synced counts, the first so many need a proof, and have one.
+	owed, proven uint64
+	// shown has the proven state of each stream whose durable one is later. It is nil until the goroutine runs.
+	shown   map[*stream]State
+	waiters []waiter  // whose changes are synced
+	began   time.Time // of the proof that is being stored, or zero
 
 	// storing is a lock that is held from making a proof until it is stored. It guards file and Volume.version.
 	storing chan struct{}
@@ -87,21 +92,54 @@ func (v *Volume) runProver() {
 	for {
 		select {
 		case <-v.failed:
-			return
 		case <-v.prover.outdated:
 		}
-		rested := time.After(proofEvery)
-		if err := v.storeProof(); err != nil && !noSpace(err) { // on a full disk the older proof stays true
-			v.mu.Lock()
-			v.stop(err)
-			v.mu.Unlock()
-		}
-		select {
-		case <-v.failed:
+		if v.prove() != nil {
 			return
-		case <-rested:
 		}
 	}
+}
+
+// prove stores a proof, and tells those who waited for it. It fails once the volume has stopped.
+func (v *Volume) prove() error {
+	p := &v.prover
+	v.mu.Lock()
+	synced, states := v.synced, make(map[*stream]State, len(p.shown))
+	for s := range p.shown {
+		states[s] = s.durable
+	}
+	if v.err == nil {
+		p.began = time.Now()
+		v.mu.Unlock()
+		err := v.storeProof()
+		v.mu.Lock()
+		if p.began = (time.Time{}); err != nil && !noSpace(err) { // on a full disk the older proof stays true
+			v.stop(err)
+		}
+	}
+	err := v.err
+	if err == nil {
+		p.proven = synced
+		maps.Copy(p.shown, states)
+		maps.DeleteFunc(p.shown, func(s *stream, _ State) bool { return s.changed <= synced })
+	}
+	told := takeDue(&p.waiters, synced, err)
+	v.mu.Unlock()
+	for _, w := range told {
+		w.done(err)
+	}
+	return err
+}
+
+// owe notes a change that has been synced, and is about to be applied, as the last of so many. The caller holds Volume.mu.
+func (p *prover) owe(s *stream, changes uint64) {
+	if p.wake(); !p.wanted || p.shown == nil {
+		return
+	}
+	if _, lags := p.shown[s]; !lags {
+		p.shown[s] = s.durable
+	}
+	s.changed, p.owed = changes, changes
 }
 
 // storeProof writes the proof. After the first it raises the folder's version. The first can wait for a disk with room.

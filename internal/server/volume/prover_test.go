@@ -28,7 +28,7 @@ func fillFiles(t *testing.T, v *Volume, id StreamID, files uint64) {
 
 // settle waits until the janitor and the prover have nothing to do.
 func settle() {
-	time.Sleep(2 * proofEvery)
+	time.Sleep(2 * proofTime)
 	synctest.Wait()
 }
 

@@ -130,6 +130,7 @@ func sizesFor(limit int64) sizes {
 
 // stream is the memory that a volume keeps for a stream: 16 bytes a record.
 type stream struct {
+	changed         uint64 // is what Volume.synced was with its last change
 	id              StreamID
 	queued, durable State
 	places          []place     // of the records after durable.Floor
@@ -228,6 +229,9 @@ func (v *Volume) State(id StreamID) (queued, durable State) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if s := v.streams[id]; s != nil {
+		if proven, lags := v.prover.shown[s]; lags {
+			return s.queued, proven
+		}
 		return s.queued, s.durable
 	}
 	return State{}, State{}
