@@ -15,3 +15,23 @@
 [A conditional write](../old-ends.md) could refuse every append whose offset has gone stale, which would be exact. But each shared log would then give EINTR to programs that do not repeat a write, such as those that use C's `stdio`, and lose their lines. Few programs read the offset after an append.
 
 **Test.** `mount.TestTheOffsetAfterARacingAppendIsItsEnd`, marked as expected to fail. The way round is a lock, or `fstat` under it.
+
+## A third design, tried on a bare server
+An open can send its writes through its backing file. The kernel then calls `file_remove_privs` before it chooses the offset (`backing_file_write_iter` in `fs/backing-file.c`), and that asks for `security.capability`.
+A small server used that request as a notice: it let the file grow by seven bytes, as another worker would, and raised the backing file's size. This was on Linux 6.12.
+
+| writes go | `HANDLE_KILLPRIV_V2` | wrong offsets of 600 |
+| --- | --- | --- |
+| to the mount, as today | on | 600 |
+| to the mount | off | 600, since a direct write sends no notice |
+| through the backing file | on | 599, since only the first write does |
+| through the backing file | off | 0 |
+
+So the kernel does allow a right offset, from Linux 6.9 and as root. The same run showed what a mount would lose by it:
+
+- Each WRITE came as user 0, with no request to clear set-id bits, though user 1000 made it.
+- After `F_SETFL` had cleared `O_APPEND`, the requests still had that flag, since the backing file keeps the flags of the open. Today they follow it.
+- A write from a bad address sent its notice and no WRITE. Nothing would end a write lease that was taken at the notice.
+
+The second is the worst. The mount would have to write wherever the request says, which is right only while the write lease lasts. If a failover ends it between the notice and the write, an unseen append can only
+overwrite another worker's record, or fail. Today its bytes are always in the right place. It was not built into the mount, where it also needs every kind of write, and its replay, on the hidden connection.

@@ -1,6 +1,6 @@
 # A changed page of a private mapping outlives a truncation
 
-**Open for another mount's truncation, as on NFS. Found by** a tester of backing files, a model.
+**Fixed for a backed mount that hears of the truncation. Found by** a tester of backing files, a model.
 
 **How it shows.** A job changes one byte of a private mapping. The file is then opened with `O_TRUNC` and written anew. That whole page keeps its old bytes, while the others show the new ones. On a local disk the truncation discards the page, so all show the new bytes. No stored byte is affected.
 
@@ -8,8 +8,13 @@
 
 **Fix for a mount's own truncation.** Before it answers, the mount lowers the backing file's size, and repeats that until the kernel shows it. The caller holds the inode's lock meanwhile, so nothing on that mount can grow the file first. The change is over by then, so the fills whose pages the kernel waits for can go on.
 
-**Why the rest is open.** For another mount's truncation, the same would have to happen inside the revocation. The kernel then waits for locked pages, whose fills can wait for the change that the revocation holds up, so only a timer could end that wait. A mount that was cut off never learns of the size in between. FUSE reports no `mmap`, so such mappings cannot be refused either.
+**Fix for another mount's truncation.** We first looked only at the revocation of the pages, which comes before the change, so that the fills would wait for it. But the lease on the size is revoked after the commit and before the acknowledgment.
+The mount now lowers the backing file's size whenever it takes a lease on a size that has shrunk, and that revocation waits for it.
+
+**Cost.** A truncation waits for one look-up on each mount that has had pages of the open file, and for 500 ms at most. That was reasoned, and not timed.
+
+**Why the rest is open.** A mount that is cut off through both the truncation and the rewrite never learns of the size in between. FUSE reports no `mmap`, so such mappings cannot be refused either. A mount without backing files has not changed.
 
 By its source, NFS does the same: `nfs_vmtruncate` calls `truncate_pagecache` for its own truncation, and another client's only reaches `invalidate_inode_pages2`, which spares private copies. POSIX leaves it open whether a private mapping shows later changes of its file.
 
-**Tests.** `mount.TestATruncationDiscardsAChangedPrivatePage`, and `mount.TestAnotherMountsTruncationDiscardsAChangedPrivatePage`, which is marked.
+**Tests.** `mount.TestATruncationDiscardsAChangedPrivatePage` and `mount.TestAnotherMountsTruncationDiscardsAChangedPrivatePage`. `mount.TestATruncationThatAMountMissesDiscardsAChangedPrivatePage` is marked.

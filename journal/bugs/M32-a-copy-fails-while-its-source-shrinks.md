@@ -11,3 +11,6 @@ The page on POSIX said so, but the known issues did not. A22's test is older tha
 **Why it is open.** While the kernel's size cannot be lowered, the mount can only give zeros, wait or refuse. M26's file has the trials of waiting, which stalled calls for up to 9.8 s and still let zeros through.
 
 **Test.** `mount.TestNoCopyFailsWhileItsLogIsEmptied` is marked, and asks all that A22's test used to. `TestAppendsGoOnWhileTheirLogIsSentAndEmptied` keeps its load, its limit of 10 s and its ban on other errors, and lets up to a tenth of the copies get EIO.
+
+**The check.** `shoal check every-way` at first let any EIO of a copy pass if any part of the file was being cut off, and did not look at what had been copied. That excused more than this bug.
+It now lets one pass only at a page that lies wholly past the new end, and judges the bytes before it. `readpaths.TestACopyMayBeRefusedOnlyAPageThatIsBeingCutOff` shows that.

@@ -23,3 +23,28 @@ The first bound also counts files. A tester of the clients, a model, mapped 3,00
 **Cost.** A late heartbeat drops a large mapping sooner. A truncation first writes back stores that it is about to cut off.
 
 **By default** there are no dirty pages, since [writable shared mappings are refused](../mappings.md), so only the first bound remains. No exact fix or refusal exists for it. A page that is present is used without a request (`filemap_map_pages` in `mm/filemap.c`), the only way to take it back visits each page (`invalidate_inode_pages2_range` in `mm/truncate.c`), and FUSE reports no `mmap` that the mount could refuse. By reasoning, NFS promises less: it drops a mapping's pages only when some call revalidates the file, so a cut-off client shows old bytes for as long as the cut lasts.
+
+## Making the drop win its race
+The drops ran at the priority of the jobs that they raced, and only a single large file got a head start. Four changes went in together (`frontend/mount/pagebudget.go`):
+
+- A lapsed file with over 1 MiB of pages is dropped on real-time threads.
+- The head start goes by the pages and the number of all the open files.
+- One real-time thread sweeps the small files before their lapses begin. While over 32 files are being dropped, the requests for new leases wait, for 700 ms at most.
+- A mount keeps at most 2 GiB of pages of changeable files for each of its processors. Past that it drops those of the largest files.
+
+Twelve busy loops shared three processors with three nodes and the mount, which was then cut off. The table gives the seconds from the return of `shoal dev fault cut` until 98% of the mapped pages were gone. A lease has 3 s at most.
+That command was starved too, so every figure may be too low by a second or so. The builds ran one after another, and the compiler ran beside some runs.
+
+| mapped | before | without the sweep | with it |
+| --- | --- | --- | --- |
+| one file of 4 GiB | 10.5, 10.0, 8.0 | 2.5, 2.1, 2.8 | not run |
+| 40 files of 100 MiB | 4.6, 6.2, 6.7 | 1.5, 1.5, 1.9 | not run |
+| 8,000 files of 16 KiB | 3.0, 7.7, 3.8 | 2.8, 4.2, 3.7 | 1.4, 1.6, 1.3, 1.3 |
+
+We had guessed that the retries were what held many files up. Holding them back, with a real-time thread for each file's drop, gained little: each file's goroutine must first get a processor in the ordinary way.
+
+It is still a race, and a mount without root has no real-time priority. A drop that loses it now [makes the mapping fail](U3-dead-mount-keeps-pages.md#failing-afterwards).
+
+**Cost.** A lapse takes processors from the jobs while it drops. A job that keeps using more than the bound fills its pages again and again; immutable files do not count. Neither was measured.
+
+**Test.** `mount.TestPagesPastWhatALapseCouldDropAreDroppedEarly` shows the bound. The priority and the sweep change only how long a drop takes, so the table is their evidence.

@@ -13,3 +13,19 @@
 By reasoning, a thread that is blocked in a drop when the process dies would finish it after the abort. But the abort comes only when the last descriptor of the device is closed, which waits for that thread.
 
 **Test.** `mount.TestAKilledServiceLeavesNoOldPage` passes. `TestAKilledMountLeavesNoOldPage` has no manager, and is marked as expected to fail. The way round is to end a worker's jobs with its mount.
+
+## Failing afterwards
+A job that had read old bytes used to go on with new ones, and could finish a wrong frame. Now a mount notes each drop that ends after the pages' lease. If the file turns out to have changed meanwhile,
+the handles that were open at that drop get no page again, so their mappings give SIGBUS (`frontend/mount/latepages.go`). Later opens and unchanged files are not affected.
+A drop that the keeper has begun in time, for a serving process that is only slow, counts as being in time.
+
+This does not take the old bytes back. A job sees no error if it ends first, or touches only pages that a later job has filled again. Nor does it if the serving process is replaced, since the note is only in its memory.
+
+**Cost.** A job can be failed although it read nothing old, as when its file was only appended to during the freeze.
+
+**Test.** `mount.TestAMappingThatHasShownOldBytesFails`, with a twin that leaves the rule out.
+
+## Why writers are not refused instead
+A mount could log that it has pages of a file, and the owner could refuse changes while that mount is silent. This was reasoned, and not built.
+To the owner, a frozen mount under a running job and a machine that has lost its power are the same silence. So any time after which it lets a writer in leaves this bug, and with no such time
+every dead worker bars its mapped files until an operator acts. Workers die far more often than both processes of a mount freeze.

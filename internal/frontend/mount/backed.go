@@ -227,7 +227,7 @@ func (b *backedOpens) Fill(r *request) {
 	defer done()
 	var data []byte
 	err := b.fs.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
-		if err = h.node.awaitWriteBacks(ctx); err != nil {
+		if err = cmp.Or(b.fs.pages.checkNotMisled(h), h.node.awaitWriteBacks(ctx)); err != nil {
 			return err
 		}
 		if data, err = h.Fill(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
@@ -260,16 +260,36 @@ func (n *node) trimBacking() {
 // grow again from here before the kernel has discarded what private mappings had copied of the part that is gone.
 func (b *backedOpens) truncate(r *request, n *node) {
 	n.mu.Lock()
-	file := n.backing
-	if file == nil || !n.used && !n.usedBefore || n.readable == 0 {
-		n.mu.Unlock()
+	truncated := n.truncateBacking()
+	if n.mu.Unlock(); truncated == nil {
 		return
 	}
-	truncated := file.Truncate(n.size)
-	n.mu.Unlock()
 	select {
 	case <-truncated:
 	case <-r.Context().Done():
+	}
+}
+
+// truncateBacking has the kernel discard the private pages past the file's end. It returns nil if there can be none. It needs n.mu.
+func (n *node) truncateBacking() <-chan struct{} {
+	if n.shrank = false; n.backing == nil || !n.used && !n.usedBefore || n.readable == 0 {
+		return nil
+	}
+	return n.backing.Truncate(n.size)
+}
+
+// awaitTruncated holds another mount's truncation up until the backing file has followed it. That waits for fills, which can wait for the
+// holder of a write lease, and that for this very truncation. So the wait ends before it can cost the mount its leases.
+func (n *node) awaitTruncated(ctx context.Context) {
+	n.mu.Lock()
+	truncated := n.truncated
+	if n.mu.Unlock(); truncated == nil {
+		return
+	}
+	select {
+	case <-truncated:
+	case <-ctx.Done():
+	case <-time.After(settleLimit):
 	}
 }
 

@@ -54,7 +54,9 @@ func (fs *fileSystem) watch() {
 	for clock.Sleep(fs.ctx, watchEvery) == nil {
 		fs.watchdog.begin()
 		tenures, leasedUntil := map[*fsclient.Tenure]struct{}{}, never
-		for _, n := range fs.watched.all() {
+		open := fs.watched.all()
+		fs.pages.budgetFor(open)
+		for _, n := range open {
 			n.mu.Lock()
 			if n.handles > 0 {
 				tenures[n.sizeLease] = struct{}{}
@@ -88,7 +90,10 @@ func (fs *fileSystem) watchFile(n *node) {
 	if !covered && RuleDropAtLapse.Kept() {
 		n.backing.Reach(backing.Unknown(n.smallOpens > 0)) // so that a fault past the old end waits
 	}
-	inTime := n.mayFill() && lasts(n.reliedOnUntil().Add(-min(n.dropTime(), mostHeadStart)))
+	if n.vouchForPages(); covered {
+		n.judgeSuspects()
+	}
+	inTime := fs.pages.budget.hasTimeFor(n)
 	if (!covered || !n.clear && !inTime && n.dropping == 0) && !n.lapsed && RuleDropAtLapse.Kept() {
 		n.lapsed = true
 		fs.background.Go(func() { fs.lapse(n) })
@@ -112,6 +117,7 @@ func (fs *fileSystem) watchFile(n *node) {
 	if n.watches++; (!covered || fs.programs.lackLease(n) || n.watches >= settledWatches && n.sizeKey.Kind != fsop.KindSize) && !n.renewing {
 		n.renewing = true
 		fs.background.Go(func() {
+			fs.pages.budget.yield(fs.ctx)
 			if fs.sizes.lease(fs.ctx, n) != nil || fs.programs.cover(fs.ctx, n) != nil {
 				_ = clock.Sleep(fs.ctx, clock.LeaseTerm) // the file is gone
 			}

@@ -112,18 +112,34 @@ func TestAChangedPrivatePageOutlivesATruncationWithoutItsRule(t *testing.T) {
 }
 
 func TestAnotherMountsTruncationDiscardsAChangedPrivatePage(t *testing.T) {
-	knownbug.Open(t, "M31", "the byte after the changed one")
 	needBacking(t)
 	a, b := twoMounts(t)
 	wantEqual(t, "the byte after the changed one", rewriteUnderPrivatePage(t, a, b), "n")
 }
 
-func rewriteUnderPrivatePage(t *testing.T, writer, mapper folder) string {
+func TestATruncationThatAMountMissesDiscardsAChangedPrivatePage(t *testing.T) {
+	knownbug.Open(t, "M31", "the byte after the changed one")
+	needBacking(t)
+	a, b := twoMounts(t)
+	view := changePrivatePage(t, a, b)
+	b.freeze(t)
+	a.write("file", strings.Repeat("n", 2*pageBytes))
+	b.signal(t, unix.SIGCONT)
+	b.stat("file")
+	wantEqual(t, "the byte after the changed one", peek(view, pageBytes+1), "n")
+}
+
+func changePrivatePage(t *testing.T, writer, mapper folder) []byte {
 	writer.write("file", strings.Repeat("o", 2*pageBytes))
 	view, err := unix.Mmap(int(mapper.open("file", os.O_RDONLY).Fd()), 0, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
 	must(t, err)
-	defer func() { must(t, unix.Munmap(view)) }()
+	t.Cleanup(func() { must(t, unix.Munmap(view)) })
 	must(t, copyMemory(view[pageBytes:pageBytes+1], []byte("Q")))
+	return view
+}
+
+func rewriteUnderPrivatePage(t *testing.T, writer, mapper folder) string {
+	view := changePrivatePage(t, writer, mapper)
 	must(t, os.WriteFile(writer.path("file"), []byte(strings.Repeat("n", 2*pageBytes)), 0o644))
 	return peek(view, pageBytes+1)
 }

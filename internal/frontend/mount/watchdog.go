@@ -54,6 +54,11 @@ func (w *watchdog) rely(until clock.Instant) {
 	}
 }
 
+// keeperDroppedIn reports whether the keeper has begun to drop all pages between two instants.
+func (w *watchdog) keeperDroppedIn(from, to clock.Instant) bool {
+	return w.link != nil && from < w.link.LapsedAt() && w.link.LapsedAt() <= to
+}
+
 // stop is for a mount that is ending.
 func (w *watchdog) stop() {
 	w.mu.Lock()

@@ -269,6 +269,7 @@ func (k *keeper) check() error {
 		if now().Sub(k.ranAt) < stillFor && now().Sub(deadline) < startWithin {
 			if k.lapsedFor != deadline && k.files[DeviceFile] != nil {
 				k.lapsedFor = deadline
+				k.watchdog.lapsedAt.Store(int64(now()))
 				k.Lapse(k.files[DeviceFile], false)
 			}
 			return nil

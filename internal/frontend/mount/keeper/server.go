@@ -33,6 +33,7 @@ type watchdog struct {
 	_                 shm.Version
 	deadline          atomic.Int64 // a clock.Instant, at which the server is replaced
 	restarts, crashes atomic.Uint64
+	lapsedAt          atomic.Int64 // a clock.Instant, which an earlier release's keeper leaves at zero
 }
 
 const watchdogVersion = 1
@@ -148,6 +149,9 @@ func (l *Link) Serving() { l.line.send(message{word: serving}) }
 
 // Renew has the keeper replace this server at the deadline, unless it is called again.
 func (l *Link) Renew(deadline clock.Instant) { l.watchdog.deadline.Store(int64(deadline)) }
+
+// LapsedAt returns when the keeper last called Options.Lapse for a server that was only slow, or zero.
+func (l *Link) LapsedAt() clock.Instant { return clock.Instant(l.watchdog.lapsedAt.Load()) }
 
 // Succeeded is closed when a successor is prepared. The server should then call Retire.
 func (l *Link) Succeeded() <-chan struct{} { return l.asked }

@@ -172,12 +172,14 @@ func (s *sheet) possible(cell int, r *sight) []version {
 	return all[first:]
 }
 
-// shrankDuring reports whether a truncation that cut cells off was under way at some moment of a read.
-func (s *sheet) shrankDuring(r *sight) bool {
+// cutOffDuring reports whether a truncation that was under way at some moment of a read has cut off the whole of the page at
+// an offset. Only such a page may be refused to a copy.
+func (s *sheet) cutOffDuring(r *sight, offset int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	cutsOff := func(v version) bool { return isAbsent(v) && v.size*cellSize <= offset/pageSize*pageSize }
 	for cell := range cells {
-		if slices.ContainsFunc(s.possible(cell, r)[1:], isAbsent) {
+		if slices.ContainsFunc(s.possible(cell, r)[1:], cutsOff) {
 			return true
 		}
 	}
