@@ -22,6 +22,8 @@ But a job that opened the folder from its new parent had no such step, and got t
 
 No fix can be whole. The look-up holds the new parent, the running rename may need that, and the move needs the rename to end. So the mount must answer, and has only a twin or an error to give.
 
+The twin need not split the lock, though. [A hook on locks](U5-folder-locks-are-local.md#a-hook-on-locks) would lock the cluster's inode, which both share. That hook worked on a bare server, and was not tried with twins.
+
 ## The way round
 Lock a file in the folder, which also binds other mounts.
 

@@ -17,5 +17,9 @@ All of this is reasoned.
 | Keep each open file open for writing in the mount, so that `check_conflicting_open` refuses the lease | No program could then be run from the tree (ETXTBSY), and the descriptors would stand in the way of `umount`. |
 | Set `fs.leases-enable` to 0 | That is the whole machine's setting, so it is the operator's to choose. |
 
+## What was tried
+On Linux 6.12, a BPF program on the `file_fcntl` hook refused `F_SETLEASE` with EINVAL on a bare FUSE server's device, and left it working on ext4. So a clean refusal is possible as root.
+It has not been built into the mount, and would share the loader, the licence and the tests of [the hook on locks](U5-folder-locks-are-local.md#a-hook-on-locks).
+
 ## Test
 `TestAKernelLeaseIsBrokenByAnotherMountsWrite`, which is expected to fail.
