@@ -3,9 +3,8 @@
 package project
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization
