@@ -62,12 +62,15 @@ func TestAFolderLeavesAFolderForPublishingOnlyAsACopy(t *testing.T) {
 
 func TestAFileWithNoNameLeftInAFolderForPublishingStaysMutable(t *testing.T) {
 	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, _ *client.FS) {
-		expect(t, errors.Join(a.Mkdir("pub", 0o755), a.MakeImmutableWhenReadOnly("pub")), nil)
 		write := func(name string) error { return a.WriteFile(name, nil, 0o644) }
+		expect(t, errors.Join(a.Mkdir("pub", 0o755), write("g"), a.Link("g", "pub/g"), write("pub/h"), a.Link("pub/h", "pub/h2")), nil)
+		expect(t, errors.Join(a.MakeImmutableWhenReadOnly("pub"), a.MakeImmutableWhenReadOnly("pub")), nil)
 		for name, history := range map[string]error{
 			"a":      errors.Join(write("a"), a.Link("a", "pub/a"), a.Remove("pub/a")),
 			"b":      errors.Join(write("pub/b"), a.Link("pub/b", "b"), a.Rename("pub/b", "b2")),
 			"c":      errors.Join(write("c"), a.Link("c", "pub/c"), write("pub/next"), a.Rename("pub/next", "pub/c")),
+			"g":      a.Remove("pub/g"),
+			"pub/h":  a.Remove("pub/h2"),
 			"pub/d":  errors.Join(write("d"), a.Link("d", "pub/d"), a.Remove("d")),
 			"pub/e":  errors.Join(write("pub/tmp"), a.Link("pub/tmp", "pub/e"), a.Remove("pub/tmp")),
 			"pub/f2": errors.Join(write("pub/f"), a.Link("pub/f", "pub/f2"), a.Rename("pub/f", "f")),

@@ -7,7 +7,7 @@
 **Cause.** A file lost the setting only if its one name was moved. An inode does not know where its names are.
 
 **Fix.** From level 5 the inode counts its names that are known to be outside, and loses the setting once all are. Clearing it at any removal would have broken publishing by `link` and `unlink`.
-A file that already had names on both sides when the command ran starts with a count of zero. It keeps the setting until its last name is moved.
+For a file that is there already, the command tells the owner how many of its names it has met.
 
 **Cost.** One number in the inode.
 

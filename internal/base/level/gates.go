@@ -11,6 +11,9 @@ var (
 	// GuardedJobs lets a removal mark the folders that it empties, and a clone ask what has arrived in a folder.
 	GuardedJobs = Gate{Current, "guarding clones and removals against renames"}
 
+	// OutsideNames lets a file in a folder for publishing count its names elsewhere.
+	OutsideNames = Gate{Current, "counting a published file's other names"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 

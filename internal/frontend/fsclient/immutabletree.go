@@ -63,6 +63,7 @@ func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fix
 	}
 	var mu sync.Mutex
 	newest := map[ident.Shard]fsop.Attr{}
+	names := map[ident.Ino]uint32{} // It counts those that the walk has met of each mutable file with several.
 	var unclosed []ident.Ino
 	fix := func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
 		attr, err := c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fixityOf(ino)})
@@ -76,7 +77,19 @@ func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fix
 		}
 		return attr, err
 	}
-	err := c.walk(ctx, top, false, fix)
+	err := c.walk(ctx, top, false, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+		attr, err := fix(ctx, ino)
+		if err != nil || attr.IsDir() || attr.Nlink < 2 || attr.IsImmutable() {
+			return attr, err
+		}
+		mu.Lock()
+		names[ino]++
+		met := names[ino]
+		if mu.Unlock(); met == 1 {
+			return attr, nil
+		}
+		return c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fsop.WhenReadOnly, Inside: met})
+	})
 	// Only time tells whether the maker of a read-only file is at work or has gone.
 	for waited := time.Duration(0); err == nil && len(unclosed) > 0 && waited < fsop.KeepMakingFor+clock.LeaseTerm; waited += time.Second {
 		again := unclosed

@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func (s studio) ino(path string) ident.Ino {
@@ -196,8 +197,12 @@ func (s studio) cloneBesideRenames(clones int) (lacking []string) {
 }
 
 func TestACloneHasAllThatKeepsMovingInItsSource(t *testing.T) {
+	clones, isSample := 12, simcluster.RaceDetector || testing.Short()
+	if isSample {
+		clones = 2
+	}
 	whole := func(s studio) {
-		if lacking := s.cloneBesideRenames(12); len(lacking) > 0 {
+		if lacking := s.cloneBesideRenames(clones); len(lacking) > 0 {
 			s.Errorf("these are missing: %q", lacking)
 		}
 	}
@@ -207,7 +212,9 @@ func TestACloneHasAllThatKeepsMovingInItsSource(t *testing.T) {
 			defer l.Shrink(l.Least())()
 		}
 	}
-	withShot(t, whole)
+	if withShot(t, whole); isSample {
+		return
+	}
 	defer trees.RuleCatchUp.Omit()()
 	withShot(t, func(s studio) {
 		if len(s.cloneBesideRenames(30)) == 0 {

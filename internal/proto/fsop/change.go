@@ -274,6 +274,8 @@ type Fix struct {
 	Closed bool
 	// Released says that the client has made the file grow without a name, and no longer has it open. That ends its charge.
 	Released bool
+	// Inside, beside WhenReadOnly, is how many of the file's names have been met in folders that have that. Zero counts as one.
+	Inside uint32
 }
 
 // LockType is the strength of a file lock.

@@ -1317,8 +1317,8 @@ func (z FileVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1327,6 +1327,7 @@ func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.Add)
 	o = msgp.AppendBool(o, z.Closed)
 	o = msgp.AppendBool(o, z.Released)
+	o = msgp.AppendUint32(o, z.Inside)
 	return
 }
 
@@ -1371,6 +1372,14 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Inside, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1385,7 +1394,7 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fix) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

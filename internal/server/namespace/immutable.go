@@ -40,7 +40,13 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	if req.Fix.Released {
 		t.refund(&node)
 	}
-	before := node.Fixed
+	before, outside := node.Fixed, node.Outside
+	if add == fsop.WhenReadOnly && !node.IsDir() && level.OutsideNames.Open(t.Level()) {
+		others := node.Nlink - min(node.Nlink, max(req.Fix.Inside, 1))
+		if node.Outside = min(outside, others); before&add == 0 {
+			node.Outside = others
+		}
+	}
 	switch t.addFixity(&node, add); {
 	case req.isMakersClose():
 		node.Fixed &^= fsop.Unclosed
@@ -49,7 +55,7 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	default:
 		node.closeIfAbandoned(req)
 	}
-	if t.fixIfReadOnly(&node); node.Fixed == before {
+	if t.fixIfReadOnly(&node); node.Fixed == before && node.Outside == outside {
 		return node.Attr, nil
 	}
 	if err := node.checkStoresSaved(); err != nil {
@@ -107,7 +113,7 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 		}
 	}
 	names, outside := int64(node.Nlink)+int64(step.Add), int64(0)
-	if !node.IsDir() && level.GuardedJobs.Open(t.Level()) {
+	if !node.IsDir() && level.OutsideNames.Open(t.Level()) {
 		outside = node.outsideAfter(step)
 	}
 	switch {
