@@ -6,8 +6,8 @@
 
 **Cause.** A purge copies the attributes that a snapshot sees into past rows of the same record. A batch was bounded by its orphans and its keys, but not by its bytes. This one took 18 MB, a record holds 16 MiB, and the same batch was tried for ever.
 
-**Fix.** A batch ends once its record has 1 MiB.
+**Fix.** A batch ends once its record has 1 MiB. `shoal status` now names a shard whose purges keep failing, whatever the cause.
 
 **Cost.** Such a purge takes more records: about 18 for those 300 files.
 
-**Test.** `trees.TestFilesWithLargeAttributesArePurgedBesideASnapshot`.
+**Test.** `trees.TestFilesWithLargeAttributesArePurgedBesideASnapshot`, and for the status `shard.TestAFileWithLostMetadataKeepsNoOtherFromBeingPurged`.

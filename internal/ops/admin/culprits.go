@@ -43,6 +43,9 @@ func (s *sight) failingRequests(only ...string) (problems []string) {
 		if verb == planner.FlushVerb {
 			problems = append(problems, fmt.Sprintf("flushes keep failing at %s, %s: %s", someOf(nodes[verb]), effects["put"], reasons[verb]))
 			continue
+		} else if verb == planner.PurgeVerb {
+			problems = append(problems, fmt.Sprintf("purges keep failing at %s, so removed files keep their room: %s", someOf(nodes[verb]), reasons[verb]))
+			continue
 		}
 		problems = append(problems, fmt.Sprintf("requests to %s objects keep failing at %s, %s: %s", verb, someOf(nodes[verb]), effects[verb], reasons[verb]))
 	}

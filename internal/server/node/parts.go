@@ -141,6 +141,9 @@ func (p *parts) Report() planner.Report {
 	if reason := cmp.Or(p.host.FlushTrouble(), p.tier.Starved()); reason != "" && !p.putsFail() {
 		report.Failing = append(report.Failing, planner.Failure{Verb: planner.FlushVerb, Reason: reason})
 	}
+	if reason := p.host.PurgeTrouble(); reason != "" {
+		report.Failing = append(report.Failing, planner.Failure{Verb: planner.PurgeVerb, Reason: reason})
+	}
 	now := p.clock.Now()
 	p.served = p.served.after(now.Sub(p.measured), p.cache.Stats().ServedBytes/control.BytesPerOp)
 	p.worked = p.worked.after(now.Sub(p.measured), census.Bytes/control.BytesPerOp)

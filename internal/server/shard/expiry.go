@@ -63,7 +63,11 @@ func (o *owner) expiryLoop() {
 		if now.Sub(purged) >= purgeEvery {
 			purged = now
 			if o.liveness.untold = o.untold(); o.commits.Summary().Orphans > 0 {
-				o.spawnUnlessRunning(&purging, "purge unlinked files", o.purge)
+				o.spawnUnlessRunning(&purging, "purge unlinked files", func() error {
+					err := o.purge()
+					noteTrouble(&o.tiering.purgeTrouble, o.host.Clock.Now(), err)
+					return err
+				})
 			}
 			if o.commits.Summary().Publications > 0 {
 				o.spawnUnlessRunning(&settling, "drop publication notes", publisher{o}.dropStored)

@@ -154,7 +154,11 @@ func TestAFileWithLostMetadataKeepsNoOtherFromBeingPurged(t *testing.T) {
 		if _, _, err := c.Stat(w.ctx, large); !errors.Is(err, syscall.EIO) || w.packedBytes() > size {
 			w.Errorf("the bucket still has %d bytes, or the damaged file is gone: %v", w.packedBytes(), err)
 		}
-		_, err := w.Bucket.Put(w.ctx, key, run, bucket.Always)
+		status, err := w.Admin().Status(w.ctx)
+		if w.must(err); !strings.Contains(fmt.Sprint(status.Problems), "purges keep failing") {
+			w.Errorf("the status has only %q", status.Problems)
+		}
+		_, err = w.Bucket.Put(w.ctx, key, run, bucket.Always)
 		w.must(err)
 		time.Sleep(time.Minute)
 		if _, _, err := c.Stat(w.ctx, large); !errors.Is(err, syscall.ESTALE) {

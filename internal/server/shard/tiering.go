@@ -52,9 +52,9 @@ type tiering struct {
 	tried         sync.Once
 	// pressing is what the shard last held of a journal that was over HighPressure, or zero.
 	pressing atomic.Int64
-	// trouble is set while the jobs that hold the flush lock keep failing.
-	trouble atomic.Pointer[trouble]
-	absent  absentPacks
+	// trouble is set while the jobs that hold the flush lock keep failing, and purgeTrouble while purges do.
+	trouble, purgeTrouble atomic.Pointer[trouble]
+	absent                absentPacks
 	// overlayBytes is the store's OverlayBytes. It changes only under the owner's mu.
 	overlayBytes atomic.Int64
 
