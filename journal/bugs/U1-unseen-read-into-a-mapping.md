@@ -12,6 +12,9 @@
 
 **A third design, built.** Take the buffer from the caller's io_uring, as [A13](A13-unseen-flags.md) takes a flag, and store the bytes there. The staged read then kept them. With the ring's entry cleared after the submission, which programs may do, it lost them as before. It was not kept. A wrong match writes into a job's memory, and the rule that makes [M1](M1-read-into-a-mapping.md)'s store safe does not hold: the caller of an asynchronous read may unmap the buffer, or end and have its id reused, before the store.
 
+**A fourth design, built in part.** Let one worker map a file for writing, and have the owner refuse all others with ETXTBSY in place of a recall. In 10 staged reads each, another worker's read then lost nothing, and failed every time. But a `write` or a second `mmap` on the mapping's own worker still lost the bytes in all 10, since each drops the pages too.
+It was not kept: it fails every reader of a live database, and leaves the loss. To move these mappings to the backing file should end the drop at `mmap`, but not the one before a `write`. That was not built.
+
 **Newer kernels** add nothing here. The notifications in the newest `fs/fuse/notify.c` that could be read can drop, store and fetch pages, and none takes a page out of mappings while it stays in the cache.
 
 **Test.** `mount.TestAnAsynchronousReadIntoAMappingKeepsItsBytes`, marked as expected to fail. The way round is to read into ordinary memory, and copy.

@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
 const (
@@ -109,6 +111,12 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 	opts.Client.WritableMappings = opts.Mappings.Writable
 	if fs.client, err = fsclient.Dial(fs.ctx, opts.Client); err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	if self, seen := thread.ID(processID).User(uint32(os.Geteuid()), uint32(os.Getegid())); seen && self.UID != 0 && opts.AllowOther && len(fs.client.Nodes()) > 0 {
+		if err := checkMayEnter(fs.ctx, fs.client, self); err != nil {
+			fs.client.Close()
+			return err
+		}
 	}
 	fs.identity = identity{
 		Dir: dir, Credential: opts.Client.Credential.PEM(), Secret: opts.Client.Secret, Seeds: opts.Client.Addrs, Nodes: fs.client.Nodes(),

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
 	"github.com/moby/sys/mountinfo"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // labelXattr is an extended attribute that every file of a mount has and none lists. The kernel checks no permission for
@@ -64,4 +67,14 @@ func SetNoExec(dir string, noExec bool) error {
 		return fmt.Errorf("change the mount on %s: %w", dir, err)
 	}
 	return nil
+}
+
+// checkMayEnter refuses a mount for others by a user who may not enter the root. The mount must reach its own files, to keep
+// their sizes in the kernel right.
+func checkMayEnter(ctx context.Context, client *fsclient.Client, user fsop.User) error {
+	root, _, err := client.Access(ctx, client.Facts().Root)
+	if err == nil && !user.May(&root, unix.X_OK) {
+		err = fmt.Errorf("user %d may not enter the tree's root, which a mount for other users must: give it that right, or mount as root", user.UID)
+	}
+	return err
 }

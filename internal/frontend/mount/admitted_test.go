@@ -1,0 +1,78 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+func TestAUserWhoMayNotEnterTheRootCannotMountForOthers(t *testing.T) {
+	needRoot(t)
+	_, c, a, _ := ownCluster(t)
+	dir := openTempDir(t)
+	must(t, errors.Join(os.Chmod(a.root, 0o770), exec.Command("install", "-t", dir, program, c.CredentialFile(creds.Client)).Run()))
+	user := exec.Command("./shoal", "mount", openTempDir(t), "--allow-other", "--addr", c.Addrs()[0], "--credential", filepath.Base(c.CredentialFile(creds.Client)))
+	user.Dir, user.SysProcAttr = dir, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1000, Gid: 1000}}
+	if said, _ := user.CombinedOutput(); !strings.Contains(string(said), "may not enter the tree's root") {
+		t.Errorf("the mount said %q", said)
+	}
+}
+
+func TestAccessCallsNoImmutableFileWritable(t *testing.T) {
+	knownbug.Open(t, "Y9", "<nil>, want operation not permitted")
+	a, b := twoMounts(t)
+	a.write("texture", "")
+	a.makeImmutable("texture")
+	wantError(t, unix.Access(b.path("texture"), unix.W_OK), unix.EPERM)
+}
+
+func TestNoOtherWorkerPublishesAFileThatHasLostUnsavedWrites(t *testing.T) {
+	knownbug.Open(t, "X9", "<nil>, want input/output error")
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	defer b.holdSaves()()
+	add(t, b.startFrame("draft", os.O_WRONLY), "lost")
+	a.wantContent("draft", "ab")
+	wantError(t, a.rename("draft", "frame"), unix.EIO)
+}
+
+func TestAnUnseenAppendThatIsOvertakenSucceeds(t *testing.T) {
+	knownbug.Open(t, "X24", "interrupted system call")
+	_, err := overtakeAppend(inNewFolder(t, startMount(t), startBoxed(t, mount.RuleNoGates)))
+	must(t, err)
+}
+
+func TestAMountThatCannotReachItselfFollowsAMove(t *testing.T) {
+	knownbug.Open(t, "X70", "stale file handle")
+	a, b := twoMounts(t, fusedev.RuleMountAgain)
+	a.mkdirs("old", "new", "old/shot")
+	inside := b.detach().enter("old/shot")
+	must(t, a.rename("old/shot", "new/shot"))
+	must(t, unix.Fstatat(int(inside.Fd()), "../shot", new(unix.Stat_t), 0))
+}
+
+func TestAProgramNamedDFGetsNoOldAttributesInACut(t *testing.T) {
+	knownbug.Open(t, "X33", "the root's mode is")
+	f := startFarm(t)
+	df := filepath.Join(t.TempDir(), "df")
+	must(t, errors.Join(os.Symlink("/usr/bin/stat", df), os.Chmod(f.b.root, 0o755)))
+	f.fault(devcluster.Cut, "mount-1")
+	defer f.fault(devcluster.Heal, "mount-1")
+	defer time.AfterFunc(time.Minute, func() { _ = f.Fault(f.ctx, devcluster.Heal, "mount-1") }).Stop()
+	must(t, os.Chmod(f.a.root, 0o711))
+	mode, err := exec.Command(df, "--printf=%a", f.b.root).Output()
+	must(t, err)
+	wantEqual(t, "the root's mode", string(mode), "711")
+}
