@@ -23,4 +23,4 @@ These were reasoned, and not built.
 ## Left
 - An owner cannot tell a dead worker from one that is cut off. If somebody publishes the file after 10 s of a cut, the maker's next write gets EPERM.
 - A file that 0.3.0 makes read-only from its start stays mutable until a `chmod` or the command.
-- A mount cannot tell a close from an exit. So a maker that is killed publishes its read-only file as it is, and so does a gateway that is restarted during a copy.
+- A maker that gives up and closes its read-only file publishes it as it is, as [a gateway that is restarted](bugs/F22-a-gateways-restart-publishes-a-file.md) does.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -27,6 +28,7 @@ type handle struct {
 	lost   uint64 // how many of the node's lost write-backs it has reported, or came after
 	trial  *trial // or nil
 	record *ledger.Record[handleRecord]
+	killed atomic.Bool // it has made an unclosed file, and the last process to close it was killed
 
 	holders // the node's lock guards these
 }

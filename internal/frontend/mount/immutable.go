@@ -152,9 +152,9 @@ func (h *handle) noteMaker() {
 }
 
 // released tells the owner when the maker of a file is done with it, if the file is to become immutable. One that has lost a
-// write is not finished.
+// write is not finished, and a killed maker's close must publish nothing.
 func (im *immutables) released(r *request, h *handle) error {
-	if !h.IsMaker() {
+	if !h.IsMaker() || h.killed.Load() && h.node.lastAttr().Mode&0o222 == 0 {
 		return nil
 	}
 	if offered, err := im.client.Offers(r.Context(), level.Immutable); !offered {

@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // closeFully returns once the mount has dealt with the close, since it answers for a lock only after its releases.
@@ -80,4 +82,32 @@ func TestMountsOfEarlierReleasesPublishWholeFiles(t *testing.T) {
 	add(t, made, "first half")
 	closeFully(t, previous.open("new", os.O_WRONLY), a, "new")
 	add(t, made, "second half")
+}
+
+func TestTheReadOnlyFileOfAKilledMakerIsNotPublished(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t)
+	a.makeImmutable(".", "--when-read-only")
+	for name, end := range map[string]string{"killed": "kill -KILL $$", "ended": "exit"} {
+		maker := exec.Command("sh", "-c", "umask 222; exec 3>"+name+"; flock 3; echo half >&3; "+end)
+		maker.Dir = a.root
+		wantEqual(t, "whether the maker has failed", maker.Run() != nil, name == "killed")
+		must(t, unix.Flock(int(b.open(name, os.O_RDONLY).Fd()), unix.LOCK_EX))
+	}
+	eventually(t, "the finished file is immutable", func() bool { return b.isImmutable("ended") })
+	coolDown()
+	wantEqual(t, "whether the killed maker's file is immutable", b.isImmutable("killed"), false)
+}
+
+// A gateway closes its files as it stops, and opens them again when its clients go on writing.
+func TestACopyThroughAGatewayOutlastsItsRestart(t *testing.T) {
+	knownbug.Open(t, "F22", "operation not permitted")
+	needRoot(t)
+	a, _ := twoMounts(t)
+	a.makeImmutable(".", "--when-read-only")
+	must(t, os.WriteFile(a.path("texture"), []byte("first half"), 0o444))
+	for range 100 {
+		must(t, a.open("texture", os.O_WRONLY).Close())
+		time.Sleep(300 * time.Millisecond)
+	}
 }

@@ -20,18 +20,18 @@ const (
 )
 
 type state struct {
-	letter         byte
-	flags, pending uint64
+	letter                   byte
+	flags, pending, exitCode uint64
 }
 
 func (id ID) state() (state, error) {
-	const flags, pending = 6, 28 // after the name
+	const flags, pending, exitCode = 6, 28, 49 // after the name
 	stat, err := id.read("stat")
 	words := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(words) <= pending {
+	if len(words) <= exitCode {
 		return state{}, fmt.Errorf("thread %d has no state: %w", id, err)
 	}
-	return state{words[0][0], number(words[flags], 10), number(words[pending], 10)}, nil
+	return state{words[0][0], number(words[flags], 10), number(words[pending], 10), number(words[exitCode], 10)}, nil
 }
 
 // SleepsLightly reports whether the thread is in a sleep that any signal ends, as a wait for a reply is at first.
@@ -109,6 +109,16 @@ func (id ID) MaySeeCloseFail() bool {
 	// Linux 7.3 closes an exec's files before it takes that lock, and under the old program (do_close_on_exec_flush).
 	call, err := id.AwaitCall(context.Background())
 	return err != nil || call.number != unix.SYS_EXECVE && call.number != unix.SYS_EXECVEAT
+}
+
+// DiesOfASignal reports whether a thread that is closing a file is known to do so because its process has been killed. It reads
+// the stat only of one that has no memory left, and so is in no exec.
+func (id ID) DiesOfASignal() bool {
+	if status, err := id.read("status"); err != nil || len(field(status, "VmExe")) > 0 {
+		return false
+	}
+	s, err := id.state()
+	return err == nil && unix.WaitStatus(s.exitCode).Signaled()
 }
 
 // ServesTheKilled reports whether the thread is copying to or from the memory of a process that has been killed.
