@@ -154,6 +154,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Leads on speed and scale](leads-speed.md)
 - [Leads on flushing, the bucket and the cache](leads-bucket.md)
 - [Leads in the mount's reads, writes and mappings](leads-data.md)
+- [Leads in the mount and the Go client](leads-clients.md)
 - [Leads on locks, the keeper and the Go client](leads-locks.md)
 - [Leads and exceptions of names and permissions](leads-names.md)
 - [Leads in the operator's tools](leads-operator.md)
