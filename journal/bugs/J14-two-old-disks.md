@@ -32,6 +32,9 @@ With the bucket up, the unseen loss is of the last 3 s or so before the crash. W
 | A segment for which no replica vouches waits for a salvage | The marked test passes. Every power cut then strands the shard, and `journal.TestEveryNodeRestarts` fails |
 | A record is committed only on all three replicas | The marked test's write is never acknowledged, so it is not lost. But one replica that lags or hangs stops its shards, and `simulation.TestWritesGoOnWhenTheFullJournalDisksOfOneZoneHang` fails. Old copies of all three disks would still go unseen |
 
+A third design would wait for the third replica or the bucket, whichever is first to store the position. It was not built. With one zone down every write would wait for a PUT, and with the bucket down too it would wait for good.
+So it would end [failover without the bucket](../dormant-successors.md), by the argument above.
+
 **Tests.** `simulation.TestDisksThatGoBackBySecondsStopTheShard`, which also runs without the rule. So does `simulation.TestAClientThatOutlivesOldDisksStopsTheShard`. `simulation.TestASuccessorOfAClientThatOutlivesOldDisksStopsTheShard` runs with and without the inherited positions. The simulator's clients outlive its power cuts, so a false alarm would strand a shard and fail the seed. Its seeds end by putting two zones' disks back. `journal.TestOldCopiesOfBothHoldersDisksAreNoticed` shows what is left, and is marked as expected to fail.
 
 **Cost.** Watermarks that cannot be read hold those takeovers up until they can, or until an operator deletes the object. After a power cut each node reads the watermarks once, within the 3 s for which its takeovers wait out leases anyway. Each shard's report and series have one more field, of about 20 bytes. After a power cut each client makes one more small call to each shard that it had used.

@@ -19,11 +19,16 @@ The first version stored the mark as a position, and compared it with the file's
 **What is left.** A write that no checkpoint describes leaves the bucket as if it had never been made. If its writer is gone, or is slower to reach the shard than the rename, nothing can tell the file from a whole one.
 A Go client that no longer knows which file a name stands for is like another worker here.
 
+**A new file does leave a trace.** Under `--when-read-only` it is marked until its maker has closed it. If a salvage finds the mark, the file is now refused like a short one, at no cost to any call. That also bars a whole file whose close alone was lost.
+
+We built the same for every new file, and did not keep it. In `bench create-own` the servers took 6.8 operations for each file where they had taken 4.0, and made 703, 667 and 647 files a second against 661, 794 and 741, in alternating runs on a busy machine.
+Three tests of the salvage failed, since whole files of a client that tells of no close were barred however old they were. A create would have to promise its close. That is left to try. It cannot help a file that was opened again.
+
 | Passed over | Why |
 | --- | --- |
 | Refuse to rename any file that has not been written since a salvage | Files that were flushed and are whole could never be renamed |
 | Hold renames back until the writers have reported | The shard does not know who they were, so that would be a timer |
 | Let `touch` clear the mark, as it does for `fsck` | `rsync` and `cp -p` set the times just before they rename |
 
-**Tests.** `fsck.TestAClosedFileIsRememberedHoweverManyOthersAreWritten`, `TestNobodyPublishesAFileInWhichASalvageUndidAWrite` and `TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite` are for the fix.
+**Tests.** `fsck.TestAClosedFileIsRememberedHoweverManyOthersAreWritten`, `TestNobodyPublishesAFileInWhichASalvageUndidAWrite` and `TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite` are for the fix, as is `TestNobodyPublishesAFileThatWasUnclosedAtASalvage`.
 `TestNobodyPublishesAFileWhoseWriterIsGone` is marked as expected to fail.

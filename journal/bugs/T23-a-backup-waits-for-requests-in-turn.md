@@ -22,7 +22,7 @@ With the product's runs, and a thousand keys in a page, the same shard would tak
 
 The simulator can begin a backup after it has begun to count the two minutes, and we took that for the cause. Without such backups 2 schedules of 12 still failed, so the simulator was left as it was.
 
-A listing that has every wanted object need not be repeated to prove that none is missing, which would save about 30 s. It was not built, since the repeat also guards the sizes that a restore relies on.
+A listing that has every wanted object is no longer repeated, which halves the inventory's pages. The seed then passed 4 runs of 4, which is too few to tell. A wrong size would show when the object is checked.
 The other half needs a merge that loads its newer levels, and the blocks that tombstones may hide, ahead of time.
 
 ## A change can wait too

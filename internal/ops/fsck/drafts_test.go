@@ -155,6 +155,26 @@ func TestAClientForgetsItsWritesOnceTheyAreInTheBucket(t *testing.T) {
 	})
 }
 
+func TestNobodyPublishesAFileThatWasUnclosedAtASalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 108, Shards: 1}, func(w *world) {
+		dir := w.mkdir(ident.Root, "published")
+		_, err := w.c.Fix(w.ctx, root, fsop.Fix{Ino: dir, Add: fsop.WhenReadOnly})
+		w.must(err)
+		draft := w.put(dir, "draft", 100)
+		_, err = w.c.Fix(w.ctx, root, fsop.Fix{Ino: w.put(dir, "whole", 100), Closed: true})
+		w.must(err)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.write(draft, 100, contents("lost", textureSize))
+		w.c.Close()
+		loseJournals(w)
+		w.reconnect()
+		w.wantRefused(fsop.Rename{Dir: dir, Name: "draft", NewDir: dir, NewName: "frame"})
+		w.rename(dir, "whole", ident.Root)
+		w.write(draft, 100, contents("again", textureSize))
+		w.rename(dir, "draft", ident.Root)
+	})
+}
+
 func TestNobodyPublishesAFileWhoseWriterIsGone(t *testing.T) {
 	knownbug.Open(t, "O71", "gives <nil>, though writes are lost")
 	simulate(t, simcluster.Options{Seed: 108, Shards: 1}, func(w *world) {

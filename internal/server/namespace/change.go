@@ -102,14 +102,14 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 
 	result, plan, err := t.carryOut(req)
 	neverClosed := err == nil && req.CallerLevel == level.Oldest && result.Attr.Ino != 0 && result.Attr.Nlink == 0 && t.growth.By.Bytes > 0
-	if neverClosed { // That release tells of no close, so the whole file must fit now, and is then free.
-		t.setGrown(result.Attr.Ino, result.Attr.Allocated)
+	if neverClosed { // That release tells of no close, so all of its growth must fit now, and is then free.
+		t.editCharge(result.Attr.Ino, func(n *inode) { n.Grown = min(n.Grown+n.Uncharged, n.Allocated) })
 	}
 	if isWriteBack := req.Write != nil && req.Write.IsWriteBack(); err == nil && !isWriteBack && req.Rename == nil { // refusing a write-back would lose stores
 		err = t.checkAllowance(req.Refused)
 	}
 	if neverClosed && err == nil {
-		t.setGrown(result.Attr.Ino, 0)
+		t.editCharge(result.Attr.Ino, func(n *inode) { n.Grown, n.Uncharged = 0, n.Grown })
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		return Outcome{Answer: t.Refuse(req.Ticket, errno)}, nil

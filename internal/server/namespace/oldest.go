@@ -21,11 +21,11 @@ func (t *Txn) admitOldest(req *Request) error {
 	return nil // The create meets any failure again.
 }
 
-// setGrown sets the charge for a file without a name.
-func (t *Txn) setGrown(ino ident.Ino, bytes uint64) {
+// editCharge changes the charge for a file without a name.
+func (t *Txn) editCharge(ino ident.Ino, edit func(*inode)) {
 	node, _, err := getInode(t.Map, ino)
 	if t.fail(err); err == nil {
-		node.Grown = bytes
+		edit(&node)
 		t.putRow(inodeKey(ino), &node)
 	}
 }

@@ -36,6 +36,8 @@ func TestTheOldestClientMakesNothingThatInheritsAnACL(t *testing.T) {
 func TestTheOldestClientsTemporaryFileMustFitAndKeepsNoRoom(t *testing.T) {
 	x := beginAdoption(t)
 	x.finish()
+	const named = 5000 // What it had with a name needs no room.
+	must(t, x.doAsOldest(fsop.Change{Write: &fsop.Write{Ino: x.file}}, named))
 	_, err := x.do(fsop.Change{Remove: &fsop.Remove{Dir: x.b, Name: "file"}})
 	must(t, err)
 	must(t, x.of(x.file).update(func(t *Txn) error {
@@ -43,7 +45,7 @@ func TestTheOldestClientsTemporaryFileMustFitAndKeepsNoRoom(t *testing.T) {
 		return nil
 	}))
 	for i := range uint64(3) {
-		err := x.doAsOldest(fsop.Change{Write: &fsop.Write{Ino: x.file, Offset: 1000 * i}}, 1000)
+		err := x.doAsOldest(fsop.Change{Write: &fsop.Write{Ino: x.file, Offset: named + 1000*i}}, 1000)
 		if _, over := errors.AsType[*OverAllowanceError](err); over != (i == 2) || !over && err != nil {
 			t.Errorf("write %d gives %v", i, err)
 		}

@@ -235,6 +235,8 @@ func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 		unfit = step.Publishes || step.Wrote != 0 && step.Wrote < t.SalvagedAt
 	case step.Add >= 0 && node.Short:
 		unfit = true
+	case step.Add >= 0 && node.Fixed&fsop.Unclosed != 0 && !node.IsImmutable() && node.DataVersion <= t.SalvagedAt:
+		unfit = true // Its maker was still at work in the last record that the salvage has kept.
 	case step.Wrote != 0:
 		unfit, err = t.fallsShort(node, step.Wrote)
 	}

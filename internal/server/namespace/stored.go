@@ -69,6 +69,8 @@ type inode struct {
 	Condemned treejob.Ref
 	// Outside counts the names of a file with fsop.WhenReadOnly that are known to be in folders without that.
 	Outside uint32
+	// Uncharged is the growth that Grown leaves out, since its client tells of no close. An earlier release may drop it.
+	Uncharged uint64
 }
 
 // chunkRange has the chunks with First <= index < End.

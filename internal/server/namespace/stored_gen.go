@@ -1357,8 +1357,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1420,6 +1420,7 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Outside)
+	o = msgp.AppendUint64(o, z.Uncharged)
 	return
 }
 
@@ -1627,6 +1628,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Uncharged, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncharged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1645,7 +1654,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0001 := range z.FormerShards {
 		s += z.FormerShards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Condemned.Msgsize() + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Condemned.Msgsize() + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

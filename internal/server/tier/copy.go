@@ -14,13 +14,13 @@ import (
 // No pack or run names its cluster, so another tree can hold it under the same key.
 
 // Sizes lists a shard's packs and runs, and believes the listing only once the bucket has repeated it. If some objects are
-// wanted it stops after the newest of those, and so does not chase an owner that goes on writing.
+// wanted it stops after the newest of those, and so does not chase an owner that goes on writing. A listing that has them all needs no repeat.
 func (t *Tier) Sizes(ctx context.Context, shard ident.Shard, wanted ...chunk.Object) (map[chunk.Object]int64, error) {
 	s := &Search{tier: t, shard: shard}
 	if len(wanted) > 0 {
 		s.through = slices.MaxFunc(wanted, byAge)
 	}
-	err := s.list(ctx)
+	err := s.list(ctx, wanted...)
 	return s.sizes, err
 }
 

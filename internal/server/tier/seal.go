@@ -148,7 +148,7 @@ func byAge(a, b chunk.Object) int {
 var errListedEnough = errors.New("the rest of the listing is not wanted")
 
 // list gives up on two listings that agree only if an owner keeps changing them.
-func (s *Search) list(ctx context.Context) error {
+func (s *Search) list(ctx context.Context, wanted ...chunk.Object) error {
 	for range bucket.ReadsOfDamage {
 		sizes := map[chunk.Object]int64{}
 		err := s.tier.listSized(ctx, s.shard, func(object chunk.Object, size int64) error {
@@ -164,7 +164,9 @@ func (s *Search) list(ctx context.Context) error {
 		if err != nil || s.sizes != nil && maps.Equal(sizes, s.sizes) {
 			return err
 		}
-		s.sizes = sizes
+		if s.sizes = sizes; len(wanted) > 0 && !slices.ContainsFunc(wanted, func(o chunk.Object) bool { return !s.Has(o) }) {
+			return nil
+		}
 	}
 	return nil
 }

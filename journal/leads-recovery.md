@@ -1,0 +1,22 @@
+# Leads in backups, salvages and upgrades
+
+These were suspected of 0.4.0.
+
+| Lead | Outcome |
+| --- | --- |
+| A last record is damaged on one holder, and the other is declared lost | Reproduced within the last milliseconds before a crash, and fixed with [J13](bugs/J13-last-write-damaged-twice.md). |
+| A salvage resumes a removal | Reproduced, as [R13](bugs/R13-a-salvage-resumes-a-removal.md). |
+| A backup comes between a salvage and its repair | It was accepted, and is now refused: [R14](bugs/R14-a-backup-before-the-repair.md). |
+| An intent holds nothing, and crashes its owners | Reproduced, as [R15](bugs/R15-an-intent-that-holds-nothing.md). |
+| A salvage forgets a quota, the policy or evictions | Reproduced for the first two, and fixed with [R7](bugs/R7-a-restored-quota-does-not-bind.md) and [R8](bugs/R8-a-salvage-ends-the-schedule.md). |
+| A salvage names a sound file whose shared layer has moved | Reproduced by `namespace.TestASharedLayerThatHasMovedIsNotInItsOldPack`, and fixed. It still names no snapshot that needs a missing pack. |
+| A tree from a stopped bucket claims the old tree's last backup | Reproduced by `restore.TestEachFieldOfTheConfigurationHasAFate`, and fixed. |
+| A salvage without a shard's newest checkpoint undoes immutability that kernels rely on | Not staged, and not prevented. The report now says to mount each worker again. |
+| Seed 4,000,175 gives a time that is too early | [J25](bugs/J25-a-salvages-time-is-far-too-early.md) explains it. It was not run again. |
+| A flushed file with two names is lost in a salvage | Not repeated. Only the disaster seeds were run, since the steps were not kept. |
+| A listing's later page is falsely empty twice, and hides a checkpoint from a salvage | Not staged. By the code, the watermarks then make the salvage report the missing checkpoint. |
+| `status` says that programs get EIO while none does | Not staged. It counts the nodes' failed reads, and not the programs'. |
+| A prune takes an expired run that it cannot read for a deleted one | Not staged. By the code, its packs then stay, which only wastes room. |
+| A backup holds names and bytes that its snapshot does not | True by design, since it sends whole objects. A restored tree has no name for them. |
+| A node of 0.3.0 wakes after finalizing, or a command of 0.3.0 calls off `finalize --after` | Not tried. |
+| A living owner waits for a salvage once its other two volumes are declared lost | Not tried. [The reason](living-owner.md) stands. |
