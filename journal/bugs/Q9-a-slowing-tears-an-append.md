@@ -6,8 +6,8 @@
 
 **Cause.** The mount delayed each write outright. The kernel holds the file's lock meanwhile, and a long append also has the write lease, which it must give up 3 s after a recall.
 
-**Fix.** A write is delayed only until another user of the mount wants the file, or its lease is recalled. Delaying only a call's first piece was passed over, since a job that writes in long calls would then not be slowed at all.
+**Fix.** A write is delayed only until another user of the mount wants the file, or its lease is recalled. Delaying only a call's first piece was passed over, since a job that writes in long calls would then not be slowed at all. A second tester, a model, showed that a user who already had the file open still waited 12 s, since a wait for the file's lock sends no request. So another user's descriptor for writing now counts too.
 
 **Cost.** A slowed job is not slowed in a file that others are using.
 
-**Test.** `mount.TestASlowedAppendStaysWholeAndHoldsUpNoOtherWorker` and `TestASlowedWriterHoldsUpNobodyInItsFile`.
+**Test.** `mount.TestASlowedAppendStaysWholeAndHoldsUpNoOtherWorker`, `TestASlowedWriterHoldsUpNobodyInItsFile` and `TestASlowedWriterIsNotDelayedInAFileThatAnotherUserHasOpen`.

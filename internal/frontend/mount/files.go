@@ -25,6 +25,7 @@ type handle struct {
 	id     uint64
 	node   *node
 	flags  uint32
+	opener uint32 // its user
 	lost   uint64 // how many of the node's lost write-backs it has reported, or came after
 	trial  *trial // or nil
 	record *ledger.Record[handleRecord]
@@ -109,7 +110,7 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 		h.flags |= openedImmutable
 		h.record.Update(func(r *handleRecord) { r.Flags = h.flags })
 	}
-	if h.lost = n.lost; fs.mayStore(h) {
+	if h.lost, h.opener = n.lost, user.UID; fs.mayStore(h) {
 		n.storer = user
 	}
 	h.saveLost()

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,19 +91,21 @@ func (b *brakes) delayUnlessShared(fs *fileSystem, r *request, delay time.Durati
 	if last, _ := known.(brakedCall); call.folder != 0 && call.folder != last.folder { // Somebody may have come unseen.
 		return
 	}
-	for time.Now().Before(call.until) && !b.isShared(r.Node()) && !isAwaitedElsewhere(n) && r.Context().Err() == nil {
+	for time.Now().Before(call.until) && !b.isShared(r.Node()) && !mayBeAwaited(n, r.Uid) && r.Context().Err() == nil {
 		r.Delay(min(time.Until(call.until), yieldWithin))
 	}
 }
 
-// isAwaitedElsewhere reports whether another worker waits for a long write, which would be torn if it took much longer.
-func isAwaitedElsewhere(n *node) bool {
+// mayBeAwaited reports whether another worker waits for a long write, which would be torn if it took much longer, or another
+// user could be waiting for the file's lock, which takes no request.
+func mayBeAwaited(n *node, user uint32) bool {
 	if n == nil {
 		return false
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.call != nil && n.call.lease.Recalled()
+	return n.call != nil && n.call.lease.Recalled() ||
+		slices.ContainsFunc(n.writers.members, func(h *handle) bool { return h.opener != user })
 }
 
 func (b *brakes) followThread(fs *fileSystem, r *request) {

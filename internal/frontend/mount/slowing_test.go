@@ -121,6 +121,18 @@ func TestASlowedWriterHoldsUpNobodyInItsFile(t *testing.T) {
 	must(t, <-written)
 }
 
+func TestASlowedWriterIsNotDelayedInAFileThatAnotherUserHasOpen(t *testing.T) {
+	needRoot(t)
+	_, a := twoMounts(t, mount.RuleShortSlowing)
+	a.write("log", "")
+	must(t, os.Chmod(a.path("log"), 0o666))
+	a.open("log", os.O_WRONLY)
+	a.slow(20076)
+	began := time.Now()
+	must(t, as(20076, 20076, nil, func() error { return addTo(a.path("log"), "slowed", "last") }))
+	wantEqual(t, "whether the write waited out a delay with the file's lock", time.Since(began) > mount.LongSlowing/2, false)
+}
+
 // addTo appends each text in one call.
 func addTo(path string, texts ...string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
