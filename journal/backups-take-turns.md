@@ -18,4 +18,6 @@ It is therefore enough that the backups which finish do not overlap, and that a 
 The catalog is another object, so its PUT can be late too. Whoever takes the turn from a backup that has announced one fences that PUT. If the catalog is there, it is stored again, which changes its ETag.
 Otherwise its name is retired, and no listing shows it even if it lands. We first meant to give each repeat a key of its own, but the prune of 0.4.0 would have left such a catalog listed without its objects.
 
+At first a pruned backup's name stayed retired too. A tester, a model, put such a backup back from the bucket's versions, and the next prune deleted it again. Now only fenced names stay hidden.
+
 A backup of 0.4.0 takes no turn, so do not run one beside a backup of a later release.

@@ -8,6 +8,6 @@
 
 **Fix.** Backups [take turns](../backups-take-turns.md) through one object in the target.
 
-**Cost.** By count, a backup with a prune makes 5 more PUTs and about 15 more reads, all small. The target must now honour `If-Match`. A backup with `--snapshot` is now ended by a later one too.
+**Cost.** By count, a backup with a prune makes 6 more PUTs and about 15 more reads, all small. The target must now honour `If-Match`. A backup with `--snapshot` is now ended by a later one too.
 
 **Tests.** `restore.TestBackupsNeedToTakeTurns` fails without the fix. `TestOverlappingBackupsSpoilNothing` failed in 2 of 16 seeds without it, and in none of 60 with it.

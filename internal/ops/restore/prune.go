@@ -28,7 +28,11 @@ func Prune(ctx context.Context, b bucket.Bucket, keep int, spare string) (int, e
 	if err != nil {
 		return 0, err
 	}
-	kept, ended, expired, err := v.choose(ctx, max(keep, 1), spare)
+	t, err := v.readTurn(ctx)
+	if err != nil {
+		return 0, err
+	}
+	kept, ended, expired, err := v.choose(ctx, t, max(keep, 1), spare)
 	if err != nil {
 		return 0, fmt.Errorf("no older backup was deleted: %w", err)
 	}
@@ -39,6 +43,13 @@ func Prune(ctx context.Context, b bucket.Bucket, keep int, spare string) (int, e
 		if err := v.store.Remove(ctx, keptPrefix+c.name()); err != nil {
 			return 0, err
 		}
+	}
+	if len(ended) > 0 {
+		_ = t.update(ctx, func(s *turnState) { // If it fails, the names only stay retired.
+			for _, c := range ended {
+				s.free(c.name())
+			}
+		})
 	}
 	expired = append(expired, ended...)
 	shards, running := errgroup.WithContext(ctx)
@@ -55,9 +66,8 @@ func Prune(ctx context.Context, b bucket.Bucket, keep int, spare string) (int, e
 
 // choose parts the catalogs under keptPrefix into kept and ended ones, and retires the names of those. That succeeds only if no
 // backup has begun since the spared one, so none of the three lists has a later checkpoint than it has.
-func (v *vault) choose(ctx context.Context, keep int, spare string) (kept, ended, expired []*catalog, err error) {
-	t, err := v.readTurn(ctx)
-	if err == nil && t.state.Finished != spare && RuleBackupsTakeTurns.Kept() {
+func (v *vault) choose(ctx context.Context, t *turn, keep int, spare string) (kept, ended, expired []*catalog, err error) {
+	if t.state.Finished != spare && RuleBackupsTakeTurns.Kept() {
 		err = ErrOvertaken
 	}
 	if err == nil {
@@ -84,7 +94,7 @@ func (v *vault) choose(ctx context.Context, keep int, spare string) (kept, ended
 	if !slices.ContainsFunc(kept, func(c *catalog) bool { return c.name() == spare }) {
 		return nil, nil, nil, errors.New("the store does not list the backup that has just been made")
 	}
-	return kept, ended, expired, t.update(ctx, func(s *turnState) { s.retire(names...) })
+	return kept, ended, expired, t.update(ctx, func(s *turnState) { remember(&s.Retired, names...) })
 }
 
 func (v *vault) readAll(ctx context.Context, prefix string) ([]*catalog, error) {

@@ -163,6 +163,23 @@ func TestARestoredTreeUsesNoNumberOfALaterFile(t *testing.T) {
 	})
 }
 
+func TestAPrunedBackupThatIsPutBackCountsAgain(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
+		s.put("a", "first")
+		o := restore.BackupOptions{Target: s.NewBucket()}
+		first := s.mustBackUp(o)
+		before := s.objects(o.Target)
+		s.put("a", "later")
+		must(restore.Prune(s.ctx, o.Target, 1, s.mustBackUp(o)))
+		for key, object := range before {
+			_, _ = o.Target.Put(s.ctx, key, []byte(object), bucket.IfAbsent) // Some were not deleted.
+		}
+		must(restore.Prune(s.ctx, o.Target, 30, s.mustBackUp(o)))
+		_, err := s.tryRestore(o.Target, first)
+		s.ok(err)
+	})
+}
+
 // held is a way to a bucket on which the requests for some keys wait, and then land even if their sender has given up.
 type held struct {
 	bucket.Bucket

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,12 +42,23 @@ type turnState struct {
 	Announced, Finished string
 	// Retired has the names that stand for no backup, even if a late PUT stores a catalog. None is used again.
 	Retired []string
+	// Fenced has those of backups that were overtaken as they stored their catalogs, and so may do that again at any time.
+	// Freed has the other names that a prune has done with. None is used again, but an operator may put such a backup back.
+	Fenced, Freed []string
 	// Faulty has the keys of the packs of which the vault's copy may have damage.
 	Faulty []string
 }
 
-func (s *turnState) retire(names ...string) {
-	s.Retired = append(s.Retired[max(0, len(s.Retired)-mostRetired):], names...)
+func remember(list *[]string, names ...string) {
+	*list = append((*list)[max(0, len(*list)-mostRetired):], names...)
+}
+
+// free follows the removal of a retired catalog.
+func (s *turnState) free(name string) {
+	if !slices.Contains(s.Fenced, name) {
+		s.Retired = slices.DeleteFunc(s.Retired, func(retired string) bool { return retired == name })
+		remember(&s.Freed, name)
+	}
 }
 
 // turn is the state as one command has last read or written it. It is safe for concurrent use.
@@ -98,9 +110,10 @@ func (v *vault) takeTurn(ctx context.Context) (*turn, error) {
 
 // fenceCatalog sees to it that the PUT of an announced catalog has no effect, unless it has landed already.
 func (v *vault) fenceCatalog(ctx context.Context, s *turnState) error {
+	remember(&s.Fenced, s.Announced)
 	c, err := v.read(ctx, keptPrefix+s.Announced)
 	if errors.Is(err, bucket.ErrNotFound) {
-		s.retire(s.Announced)
+		remember(&s.Retired, s.Announced)
 		return nil
 	} else if err != nil {
 		return err
@@ -162,7 +175,7 @@ func (t *turn) noteFaulty(ctx context.Context, key string) error {
 
 // commit makes a backup exist. It replaces any earlier one of the same snapshot.
 func (v *vault) commit(ctx context.Context, t *turn, c *catalog) error {
-	former, err := v.redate(ctx, c, t.state.Retired)
+	former, err := v.redate(ctx, c, slices.Concat(t.state.Retired, t.state.Freed))
 	if err == nil {
 		err = t.update(ctx, func(s *turnState) { s.Announced = c.name() })
 	}

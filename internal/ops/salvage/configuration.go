@@ -172,6 +172,7 @@ func (p *Plan) replaceConfiguration(ctx context.Context) error {
 	for _, s := range p.Shards { // a level that any shard has entered must keep the previous release out
 		next.Level = max(next.Level, s.level)
 	}
+	next.Offered = next.Level // No shard is served until the salvage has entered it into the level, and clients must not see that fall.
 	stored, err := p.store.Replace(ctx, next)
 	if err != nil {
 		return fmt.Errorf("storing a new configuration: %w", err)

@@ -49,6 +49,10 @@ func TestSeeds(t *testing.T) {
 	simulateSeeds(t, disaster.FirstWithOutages, disaster.FirstWithOutages+withErrands-1)
 }
 
+func TestClientsRememberTheirWritesThroughASalvageWithoutTheConfiguration(t *testing.T) {
+	simulateSeeds(t, 5_007_054, 5_007_054)
+}
+
 func simulateSeeds(t *testing.T, first, last uint64) {
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
