@@ -23,17 +23,31 @@ On Linux 6.1 the packaged settings also ran under systemd, while a cluster outsi
 - `noac` was expected to keep every open file fresh. The first test opened its reader `O_RDWR`, and read an old tile. Linux takes a change for its own while it has the file open for writing.
   The test now has such a reader take a lock, and keeps a reader without one that is `O_RDONLY`.
 
-## What no setting cured
-| finding | on ext4 too |
-| --- | --- |
-| Linux's SMB client gave a new open the replaced file, or ESTALE, while another descriptor had it open. | The old bytes, yes. |
-| Without `cache=none`, a worker did not see a write by the SMB client of Linux 6.12 that had returned. | Yes, as [below](#a-stale-read-after-a-write-over-smb). |
-| Ganesha let a member of the owning group read and append to a file whose ACL allowed that group nothing, and refused the user whom it named. Debian builds it without `ENABLE_VFS_POSIX_ACL`, and it opens files as root. | Not tried. |
-| After the mount's device number changed, the NFS client got ESTALE. FUSE cannot set `f_fsid`, so Ganesha puts the device number in its handles. | No, by its source, which uses a disk's UUID. |
-| A file that an NFS client has open gives ESTALE once a worker replaces it. | No. |
+## What the servers assume
+Testers then found that both servers lose or expose files, since each takes itself for the only user of its file system. For each bug we tried a setting, then a change in the mount, and then a newer release.
+The newer ones came from Debian 13 and its backports: Samba 4.22 and 4.25, and Ganesha 6.5 and 15.13. conda-forge has neither program.
 
-The last is ours. It follows from the fix of [N40](bugs/N40-a-handle-outlives-its-file.md), which refuses a removed file's handle even while the file is open on that mount.
-Allowing that, as ext4 does, would take a line. But one client's open file would then keep the old texture alive for every client that has cached its name. An error is the smaller harm, so it stays.
+| bug | a setting | the mount | a newer release |
+| --- | --- | --- | --- |
+| [H1](bugs/H1-samba-removes-another-file.md): Samba removes another file | none | **cures all but one case** | no |
+| [H2](bugs/H2-two-sambas-rename-to-one-name.md): a rename has two winners | none | **cures** | no |
+| [H3](bugs/H3-samba-drops-a-shared-lock.md): a shared lock ends early | **cures** | | no |
+| [H4](bugs/H4-samba-shows-an-old-time.md): an old time | **cures listings** | cannot | **4.25 cures** |
+| [H5](bugs/H5-samba-misses-a-republished-file.md): a texture is missing | none | **cures** | no |
+| [H6](bugs/H6-ganesha-cuts-a-listing-short.md): a short listing | none | **cures** | 15.13 cures |
+| [H7](bugs/H7-ganesha-ignores-acls.md): ACLs are ignored | none | **refuses** | fewer leaks |
+| [H8](bugs/H8-ganesha-refuses-read-locks.md): read locks fail | none | **cures** | in part, by its source |
+
+### How the mount knows them
+It reads `/proc/TID/exe`, at the few requests where the answer matters: a removal, a rename, a listing, and some rare cases of the others.
+
+| option | outcome |
+| --- | --- |
+| A module for Samba, or a patched Ganesha | Reasoned. It would be exact, but must be built against each release's source. |
+| A flag of the mount | Reasoned. A gateway whose operator forgot it would lose files, and the rules would bind every other program on that mount. |
+| The thread's name | By their source, Samba renames its processes, and Ganesha its threads. |
+| The kernel's NFS server in place of Ganesha | Not tried. It checks rights as the user, but needs a setting for the whole machine to grant no delegations, and CI's kernel lacks it. |
+| **The name of the program's file** | Built. It needs no setting. A mount that cannot see the server behaves as before, so the manual puts them together. |
 
 ## A stale read after a write over SMB
 The test first mounted SMB with `sync`. On Linux 6.12 a worker then read an old tile after the SMB client's write had returned. The test got `cache=none` and `O_SYNC`, but nobody had shown whose fault it was.
@@ -50,6 +64,8 @@ The count of writes in `/proc/fs/cifs/Stats` told whether the client had sent an
 
 No write that had been sent was ever missed. `cifs_strict_writev` means to write through when it has no oplock, but calls `netfs_file_write_iter`, which only dirties a page unless the file is synchronous.
 The option `sync` never reaches the superblock, since `cifs_smb3_do_mount` is given no flags. Linux 6.1 sent every write at once, and both readers were always fresh, which is why the test had passed there.
+
+The test has since lost its `O_SYNC`, and passes on Linux 6.12 with the manual's options alone.
 
 ## Not explained
 In one run the whole cluster was inside the guest, on a host with a load of 70 to 80, and everything took several times as long. While three nodes joined, one call waited for 190 s, the nodes lost touch with each other, and PUTs timed out.

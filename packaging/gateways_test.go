@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -13,33 +12,39 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-var errStale, errUnbound = errors.New("the answer is stale"), errors.New("the lock has two holders")
+var (
+	errStale   = errors.New("the answer is stale")
+	errUnbound = errors.New("the lock has two holders")
+	errLost    = errors.New("what was saved is lost")
+)
 
-// A studio has a worker, Samba and Ganesha, each on a mount of its own.
+// A studio has a worker, Samba and Ganesha, each on a mount of its own, and Linux's clients of both.
 type studio struct {
-	t           *testing.T
-	cluster     *devcluster.Cluster
-	worker, nfs folder
-	folders     []folder
-	clients     []client
+	t                *testing.T
+	cluster          *devcluster.Cluster
+	worker, smb, nfs folder
+	samba            smbclient
+	folders          []folder
+	clients          []client
 }
 
 // newStudio takes pairs of old and new text, with which it edits the shipped settings.
 func newStudio(t *testing.T, edits ...string) *studio {
 	devtest.Costly(t)
-	for _, program := range []string{"smbd", "smbclient", "mount.cifs", "ganesha.nfsd", "mount.nfs"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
+	need(t, "smbd", "smbclient", "mount.cifs", "ganesha.nfsd", "mount.nfs")
+	if !isSambaNew(t) {
+		t.Skip("this Samba is older than the manual requires")
 	}
 	cluster := devtest.Start(t, devcluster.Options{Mounts: 3})
 	mounts, m := cluster.Mounts(), newMachine(t, strings.NewReplacer(edits...))
 	must(t, os.Chmod(mounts[0], 0o777)) // NFS squashes root, who must replace the others' files.
-	smb, smbProgram := m.startSamba(mounts[1])
-	worker, nfs := folder(mounts[0]), m.startGanesha(mounts[2])
-	return &studio{t, cluster, worker, nfs, []folder{worker, smb, nfs}, []client{worker, smb, nfs, smbProgram}}
+	worker, smbProgram := folder(mounts[0]), m.startSamba(mounts[1])
+	m.startGanesha(mounts[2])
+	smb, nfs := m.mount("cifs", "//127.0.0.1/shoal", smbOptions+",user=root,password="+password), m.mount("nfs", "127.0.0.1:/shoal", nfsOptions)
+	return &studio{t, cluster, worker, smb, nfs, smbProgram, []folder{worker, smb, nfs}, []client{worker, smb, nfs, smbProgram}}
 }
 
 // newTexture always has the same size, so that a size gives no change away.
@@ -105,7 +110,7 @@ func (s *studio) inPairs(flag int, check func(first, second *os.File) error) err
 			if a == b {
 				continue
 			}
-			first, err := os.OpenFile(a.path("scene"), os.O_RDWR|os.O_SYNC, 0)
+			first, err := os.OpenFile(a.path("scene"), os.O_RDWR, 0)
 			must(s.t, err)
 			second, err := os.OpenFile(b.path("scene"), flag, 0)
 			must(s.t, err)
@@ -139,6 +144,29 @@ func (s *studio) overwrite() error {
 	})
 }
 
+// sharePage has two writers change different bytes of a page that the second has read.
+func (s *studio) sharePage() error {
+	return s.inPairs(os.O_RDWR, func(first, second *os.File) error {
+		left, right := rand.Text(), rand.Text()
+		_, warming := second.ReadAt(make([]byte, 1), 0)
+		_, one := first.WriteAt([]byte(right), int64(len(left)))
+		_, other := second.WriteAt([]byte(left), 0)
+		got, reading := s.worker.read("scene")
+		if err := errors.Join(warming, one, other, reading); err != nil || strings.HasPrefix(got, left+right) {
+			return err
+		}
+		return errLost
+	})
+}
+
+// publishOverViewer has a client of SMB replace a texture that it has open.
+func (s *studio) publishOverViewer() error {
+	must(s.t, errors.Join(s.worker.write("rock", "old"), s.smb.write("rock.tmp", "new")))
+	viewer, err := os.Open(s.smb.path("rock"))
+	must(s.t, err)
+	return errors.Join(s.smb.rename("rock.tmp", "rock"), viewer.Close(), s.worker.holds("rock", "new"))
+}
+
 func lockByte(f *os.File, kind int16, at int64) error {
 	return unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: kind, Start: at, Len: 1})
 }
@@ -166,7 +194,7 @@ func TestGatewaysAreFreshAndShareLocksWhileTheClusterScales(t *testing.T) {
 		go func() { scaled <- s.cluster.Scale(t.Context(), nodes) }()
 		rounds := 0
 		for ; rounds == 0 || len(scaled) == 0; rounds++ {
-			must(t, errors.Join(s.lock(), s.overwrite(), s.republish()))
+			must(t, errors.Join(s.lock(), s.overwrite(), s.republish(), s.sharePage(), s.publishOverViewer()))
 		}
 		must(t, <-scaled)
 		t.Logf("%d rounds on the way to %d nodes", rounds, nodes)
@@ -179,11 +207,13 @@ func TestGatewaysNeedTheirSettings(t *testing.T) {
 		check func(*studio) error
 		want  error
 	}{
-		"Samba grants leases":      {[]string{"leases = no", "leases = yes", "oplocks = no", "oplocks = yes", ",cache=none", ""}, (*studio).overwrite, errStale},
-		"Samba keeps its locks":    {[]string{"posix locking = yes", "posix locking = no"}, (*studio).lock, errUnbound},
-		"Ganesha keeps attributes": {[]string{"Attr_Expiration_Time = 0;", ""}, (*studio).overwrite, errStale},
-		"Ganesha keeps names too":  {[]string{"Attr_Expiration_Time = 0;", "", "Dir_Chunk = 0;", ""}, (*studio).republish, errStale},
-		"the NFS client caches":    {[]string{nfsOptions, "vers=4.1"}, (*studio).overwrite, errStale},
+		"Samba grants leases":        {[]string{"leases = no", "leases = yes", "oplocks = no", "oplocks = yes", ",cache=none", ""}, (*studio).overwrite, errStale},
+		"Samba keeps its locks":      {[]string{"posix locking = yes", "posix locking = no"}, (*studio).lock, errUnbound},
+		"Ganesha keeps attributes":   {[]string{"Attr_Expiration_Time = 0;", ""}, (*studio).overwrite, errStale},
+		"Ganesha keeps names too":    {[]string{"Attr_Expiration_Time = 0;", "", "Dir_Chunk = 0;", ""}, (*studio).republish, errStale},
+		"the NFS client pads writes": {[]string{",noalignwrite", ""}, (*studio).sharePage, errLost},
+		"SMB has Windows' rules":     {[]string{",posix", ",noposix"}, (*studio).publishOverViewer, errLost},
+		"the NFS client caches":      {[]string{nfsOptions, "vers=4.1"}, (*studio).overwrite, errStale},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := c.check(newStudio(t, c.edits...)); !errors.Is(err, c.want) {
@@ -191,4 +221,59 @@ func TestGatewaysNeedTheirSettings(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAppendsThroughAGatewayKeepAWorkers(t *testing.T) {
+	knownbug.Open(t, "H11", errLost.Error())
+	s := newStudio(t)
+	must(t, s.worker.write("log", ""))
+	artist, worker := s.smb.open(t, "log", os.O_WRONLY|os.O_APPEND), s.worker.open(t, "log", os.O_WRONLY|os.O_APPEND)
+	for i, f := range []*os.File{artist, worker, artist} {
+		_, err := fmt.Fprint(f, i)
+		must(t, err)
+	}
+	must(t, s.worker.holds("log", "012"))
+}
+
+func TestADescriptorKeepsItsFileWhenSMBReconnects(t *testing.T) {
+	knownbug.Open(t, "H14", errLost.Error())
+	s := newStudio(t)
+	must(t, s.worker.write("rock", "old"))
+	old := s.smb.open(t, "rock", os.O_RDWR)
+	must(t, s.worker.publish("rock", "new"))
+	s.samba.hangUp()
+	_, err := old.WriteString("OLD")
+	t.Log("the write gave", err)
+	must(t, s.worker.holds("rock", "new"))
+}
+
+func TestANewOpenOverSMBSeesARepublishedFileThatIsStillOpen(t *testing.T) {
+	knownbug.Open(t, "H16", errStale.Error())
+	s := newStudio(t)
+	must(t, s.worker.write("rock", "old"))
+	s.smb.open(t, "rock", os.O_RDONLY)
+	must(t, s.worker.publish("rock", "new"))
+	must(t, s.allRead("rock", "new"))
+}
+
+func TestAFileThatIsOpenForWritingOverNFSShowsAWorkersWrite(t *testing.T) {
+	knownbug.Open(t, "H17", errStale.Error())
+	s := newStudio(t)
+	must(t, errors.Join(s.worker.write("scene", newTexture()), os.Chmod(s.worker.path("scene"), 0o666)))
+	must(t, passTile(s.worker.open(t, "scene", os.O_RDWR), s.nfs.open(t, "scene", os.O_RDWR), func() error { return nil }))
+}
+
+func TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt(t *testing.T) {
+	knownbug.Open(t, "H20", errLost.Error())
+	s := newStudio(t)
+	must(t, s.worker.write("counter", "0"))
+	holder, rival := s.smb.open(t, "counter", os.O_RDWR), s.worker.open(t, "counter", os.O_RDWR)
+	must(t, lockByte(holder, unix.F_WRLCK, 0))
+	s.samba.hangUp()
+	must(t, unix.FcntlFlock(rival.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK, Len: 1}))
+	_, err := rival.WriteString("W")
+	must(t, errors.Join(err, lockByte(rival, unix.F_UNLCK, 0)))
+	_, err = holder.WriteString("A")
+	t.Log("the write gave", err)
+	must(t, s.worker.holds("counter", "W"))
 }

@@ -128,7 +128,9 @@ func (n *node) show(inode *fsop.Inode, lease fsclient.Lease) {
 // showInLookup is show for a reply that cannot wait for the size to be set, since its caller may hold the directory's lock.
 // It returns the lease under which the reply may have a timeout.
 func (fs *fileSystem) showInLookup(n *node, inode *fsop.Inode, lease fsclient.Lease) fsclient.Lease {
-	n.show(inode, lease)
+	if n.show(inode, lease); inode.Nlink == 0 { // so that a GETATTR follows: see needsLink
+		lease = fsclient.Lease{}
+	}
 	return fs.keepSize(n, &inode.Attr, lease)
 }
 
@@ -288,6 +290,11 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		lease = fsclient.Lease{}
 	}
 	out, above := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, fs.leasesAbove(n)
+	if needsLink(r, &inode.Attr) {
+		out.Nlink = 1
+		r.Reply(fusedev.Bytes(&out))
+		return nil
+	}
 	if out.SetTimeout(fs.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 {
 		r.Reply(fusedev.Bytes(&out))
 		return nil

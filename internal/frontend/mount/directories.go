@@ -92,6 +92,10 @@ func (fs *fileSystem) remove(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
 	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
+	meant, err := fs.meantAt(r, place{dir, name})
+	if err != nil {
+		return err
+	}
 	if !op.IsDir {
 		defer fs.beginUnlink(r, place{dir, name})()
 	}
@@ -99,14 +103,17 @@ func (fs *fileSystem) remove(r *request, dir *node) error {
 	if op.IsDir {
 		victim = fs.heldAt(r.Thread(), place{dir, name})
 	}
-	return acknowledge(r, fs.changeNames(r, func() error {
+	err = fs.changeNames(r, func() error {
 		defer dir.forgetFoundOwners()
-		return fs.sparing(r, victim, func(only ident.Ino) error {
-			op.Only = only
+		return fs.sparing(r, victim, func(only ident.Ino) (err error) {
+			if op.Only, err = meant.only(only); err != nil {
+				return err
+			}
 			remove := func(user fsop.User) error { return fs.client.Remove(r.Context(), user, op) }
 			return asCaller(fs.client, r, func() fsop.User { return removerOf(r, dir) }, remove, dir)
 		})
-	}, place{dir, name}))
+	}, place{dir, name})
+	return acknowledge(r, meant.outcome(err))
 }
 
 // beginUnlink comes before a change that takes a name from a file, if the kernel has one there. The kernel takes a link off
@@ -160,6 +167,11 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	op.Name, rest = fusedev.CutName(rest)
 	op.NewName, _ = fusedev.CutName(rest)
 	from, to := place{dir, op.Name}, place{newDir, op.NewName}
+	meant, err := fs.meantAt(r, from)
+	if err != nil {
+		return err
+	}
+	op.Only = meant.ino
 	if err := fs.saver.prepareMove(r.Context(), from, newDir); err != nil {
 		return err
 	}
@@ -171,11 +183,12 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
 	expectAt(fs.client, from.slot(), source.node)
 	expectAt(fs.client, to.slot(), target.node)
-	err := fs.changeNames(r, func() error {
+	err = fs.changeNames(r, func() error {
 		victim := target
 		if op.Exchange || op.NoReplace {
 			victim = heldName{}
 		}
+		op.NoReplace = op.NoReplace || !op.Exchange && fs.trailOf(r.Thread()).absent.forbidReplacing(r, to)
 		defer dir.forgetFoundOwners()
 		defer newDir.forgetFoundOwners()
 		err := fs.sparing(r, victim, func(only ident.Ino) error {
@@ -197,7 +210,7 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	if errors.Is(err, unix.ESTALE) && fs.isPurged(r, newDir) {
 		return unix.ENOENT
 	}
-	return acknowledge(r, err)
+	return acknowledge(r, meant.outcome(err))
 }
 
 // acknowledge answers a request whose reply has no body, unless it failed.
@@ -215,15 +228,18 @@ const (
 )
 
 func (fs *fileSystem) readdir(r *request, dir *node) error {
-	return replyListing(r, fs.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino })
+	return replyListing(r, fs.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino }, fs.trailOf(r.Thread()).listing.begin(r, dir))
 }
 
-// replyListing answers a READDIR. shown turns an inode's number into the one that programs see.
-func replyListing(r *request, tree fsclient.Tree, dir ident.Ino, shown func(ident.Ino) ident.Ino) error {
+// replyListing answers a READDIR. shown turns an inode's number into the one that programs see. note, unless nil, is told of each entry.
+func replyListing(r *request, tree fsclient.Tree, dir ident.Ino, shown func(ident.Ino) ident.Ino, note func(fsop.Cookie, fsop.Entry)) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
 	space := r.Space(in.Size)
 	out := dirents(space[:0:len(space)])
 	err := listFrom(r.Context(), tree, dir, fsop.Cookie(in.Offset), func(name string, entry fsop.Entry, offset fsop.Cookie) bool {
+		if note != nil {
+			note(offset, entry)
+		}
 		return out.add(name, fsop.Entry{Ino: shown(entry.Ino), Type: entry.Type}, offset)
 	})
 	if err == nil {

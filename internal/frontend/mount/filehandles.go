@@ -3,7 +3,6 @@ package mount
 import (
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -48,15 +47,16 @@ func (fs *fileSystem) lookupByHandle(r *request, name string) error {
 
 // checkHandle fails with ESTALE if a request opens a removed inode by its file handle. The kernel sends no look-up for a node
 // that it still has, and it keeps one whose name another mount has removed. Any other open of such an inode must succeed:
-// it has found the name just before the removal, or it comes through /proc or a bind mount.
-func checkHandle(r *request, client *fsclient.Client, ino ident.Ino) error {
-	if attr, lease := client.CachedAttr(ino); attr.Nlink > 0 && lease.Until() != 0 || !RuleStaleHandles.Kept() {
+// it has found the name just before the removal, or it comes through /proc or a bind mount. So must Ganesha's while
+// the file is open, since it opens a file anew for its attributes before each read. It keeps no names that could lead there.
+func checkHandle(r *request, client *fsclient.Client, n *node) error {
+	if attr, lease := client.CachedAttr(n.ino); attr.Nlink > 0 && lease.Until() != 0 || !RuleStaleHandles.Kept() {
 		return nil
 	}
-	if isOwn(r) || !r.Thread().OpensByHandle(r.Context()) {
+	if isOwn(r) || !r.Thread().OpensByHandle(r.Context()) || n.isOpen() && isGanesha(r) {
 		return nil
 	}
-	inode, _, err := client.Stat(r.Context(), ino)
+	inode, _, err := client.Stat(r.Context(), n.ino)
 	if err == nil && inode.Nlink == 0 {
 		return unix.ESTALE
 	}

@@ -156,7 +156,7 @@ func (fs *fileSystem) Handle(r *request) {
 			fs.closeHandle(h)
 		}
 	}
-	failIf(fs.answer(r), r, fs.log)
+	failIf(inGaneshasTerms(r, fs.answer(r)), r, fs.log)
 }
 
 // failIf answers a request with the error of its handling, if there is one.
@@ -211,7 +211,10 @@ func (fs *fileSystem) answer(r *request) error {
 		defer r.GiveUpAfter(moverTimeout)()
 	}
 	if r.Op() == fusedev.Open || r.Op() == fusedev.Opendir {
-		if err := checkHandle(r, fs.client, n.ino); err != nil {
+		if err := checkHandle(r, fs.client, n); err != nil {
+			return err
+		}
+		if err := fs.acls.refuseToGanesha(r, new(n.lastAttr())); err != nil {
 			return err
 		}
 	}

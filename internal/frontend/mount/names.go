@@ -79,6 +79,11 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		return err
 	}
 	fs.noteFound(at, found.Ino)
+	slot := at.slot()
+	trail.absent.note(r, slot, found.Ino != 0)
+	if err := trail.listing.complete(r, fs.client, slot, &found); err != nil {
+		return err
+	}
 	barred, err := fs.barsLookup(r, trail, dir, &found)
 	if err != nil {
 		return err

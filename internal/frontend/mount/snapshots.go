@@ -190,6 +190,9 @@ func (s *snapshots) read(r *request, n *pastNode) error {
 	if err != nil {
 		return err
 	}
+	if err := s.acls.refuseToGanesha(r, &inode.Attr); err != nil {
+		return err
+	}
 	want := accessOfRead(r)
 	switch {
 	case want&unix.W_OK != 0:
@@ -210,7 +213,7 @@ func (s *snapshots) read(r *request, n *pastNode) error {
 	case fusedev.Opendir:
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{OpenFlags: unchangingFolder}))
 	case fusedev.Readdir:
-		return replyListing(r, tree, n.Ino, func(ino ident.Ino) ident.Ino { return pastInode{n.Snapshot, ino}.shownIno() })
+		return replyListing(r, tree, n.Ino, func(ino ident.Ino) ident.Ino { return pastInode{n.Snapshot, ino}.shownIno() }, nil)
 	case fusedev.Lseek:
 		return replySeek(r, tree, n.Ino, false)
 	default:

@@ -41,6 +41,9 @@ type trail struct {
 	caller thread.ID
 	record *ledger.Record[trailRecord]
 
+	absent  absences
+	listing ganeshasListing
+
 	mu      sync.Mutex
 	last    sighting
 	earlier sighting // of the name before, since the kernel looks a name up twice in a row if it has changed

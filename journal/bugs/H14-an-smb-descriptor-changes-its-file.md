@@ -1,0 +1,11 @@
+# H14: after a reconnect, an SMB descriptor writes into the file that has replaced its own
+
+**Found by** a tester, a model, with the client of Linux 6.12.
+
+**How it showed.** A worker replaced a file that a workstation was writing, and Samba restarted. The next write landed in the worker's file.
+
+**Cause.** Linux opens the name again, and does not check that it is the same file before it writes. This is inferred from what it did.
+
+**It is open.** The gateway sees an ordinary open and write. The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25. Both releases refuse `persistenthandles` with the packaged settings.
+
+**Test.** `packaging.TestADescriptorKeepsItsFileWhenSMBReconnects`. It is marked, and needs Linux's clients, so CI skips it.

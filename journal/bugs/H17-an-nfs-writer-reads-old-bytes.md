@@ -1,0 +1,11 @@
+# H17: an NFS client that has a file open for writing reads old bytes
+
+**Found by** the model that first tried the gateways. It was listed as part of X17.
+
+**How it showed.** A descriptor with `O_RDWR` read an old tile after a worker's write had returned.
+
+**Cause.** While it has the file open for writing, Linux takes any change for its own, and keeps its pages.
+
+**It is open.** The gateway is asked for no bytes. `noac` and `noalignwrite` did not help, with Ganesha 4.3 or 15.13. Taking a lock does.
+
+**Test.** `packaging.TestAFileThatIsOpenForWritingOverNFSShowsAWorkersWrite`. It is marked, and needs Linux's clients, so CI skips it.

@@ -1,0 +1,11 @@
+# H20: a lock over SMB is lost at a reconnect, and its holder is not told
+
+**Found by** the model that first tried the gateways. It was listed as part of X67.
+
+**How it showed.** Samba's process for a Linux workstation was killed. A worker then took that workstation's lock and wrote. The workstation's next write succeeded, and undid the worker's.
+
+**Cause.** The lock ends with the process. Linux opens the file again, and carries on.
+
+**It is open.** The mount cannot tell the new connection's write from that of a client which never had a lock. Samba 4.17 and 4.25 refuse `persistenthandles` with the packaged settings. By `smbd/durable.c`, a handle with a lock is durable only with `posix locking = no`, under which no lock binds a worker.
+
+**Test.** `packaging.TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt`. It is marked, and needs Linux's clients, so CI skips it.

@@ -1,0 +1,233 @@
+package packaging_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+// withSambas returns a worker, and one client for each of so many gateways.
+func withSambas(t *testing.T, count int) (worker folder, clients []*smbConn) {
+	need(t, "smbd", "smbpasswd")
+	mounts := devtest.Start(t, devcluster.Options{Mounts: 1 + count}).Mounts()
+	for _, mount := range mounts[1:] {
+		m := newMachine(t, strings.NewReplacer())
+		m.startSamba(mount)
+		clients = append(clients, m.connectSMB())
+	}
+	return folder(mounts[0]), clients
+}
+
+func withSamba(t *testing.T) (folder, *smbConn) {
+	worker, clients := withSambas(t, 1)
+	return worker, clients[0]
+}
+
+// beside repeats a check until a worker has taken so many steps.
+func beside(t *testing.T, steps int, step func(int) error, check func() error) {
+	t.Helper()
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < steps && err == nil; i++ {
+			err = step(i)
+		}
+		done <- err
+	}()
+	err := check()
+	for err == nil && len(done) == 0 {
+		err = check()
+	}
+	must(t, errors.Join(err, <-done))
+}
+
+func TestSambaRemovesAndRenamesOnlyTheFileThatItsClientMeans(t *testing.T) {
+	worker, artist := withSamba(t)
+	for _, name := range []string{"replaced", "reloaded", "archived"} {
+		must(t, worker.write(name, "old"))
+		viewer := artist.open(name, smbRead)
+		must(t, artist.remove(name))
+		if name == "archived" {
+			must(t, worker.rename(name, "archive"))
+		}
+		must(t, worker.publish(name, "new"))
+		if name == "reloaded" {
+			artist.open(name, smbRead)
+		}
+		err := viewer.close()
+		must(t, worker.holds(name, "new"))
+		if (err == nil) != (name == "replaced") {
+			t.Errorf("the last close of the %s file gave %v", name, err)
+		}
+	}
+
+	must(t, errors.Join(os.Mkdir(worker.path("take"), 0o755), worker.write("take/frame", "artist")))
+	frame := artist.open("take/frame", smbAll)
+	must(t, errors.Join(worker.rename("take", "take1"), os.Mkdir(worker.path("take"), 0o755), worker.write("take/frame", "farm")))
+	if frame.rename("final", true) == nil {
+		t.Error("a rename succeeded, though its file has another path")
+	}
+	must(t, errors.Join(worker.holds("take/frame", "farm"), worker.holds("take1/frame", "artist")))
+}
+
+func TestSambaTellsApartTwoOpenFilesThatHaveHadOnePath(t *testing.T) {
+	knownbug.Open(t, "H1", errLost.Error())
+	worker, artist := withSamba(t)
+	must(t, errors.Join(os.Mkdir(worker.path("take"), 0o755), worker.write("take/frame", "artist")))
+	frame := artist.open("take/frame", smbAll)
+	must(t, errors.Join(worker.rename("take", "take1"), os.Mkdir(worker.path("take"), 0o755), worker.write("take/frame", "farm")))
+	must(t, artist.open("take1", smbRead).close())
+	artist.open("take/frame", smbRead)
+	t.Log("the rename gave", frame.rename("final", true))
+	must(t, worker.holds("take/frame", "farm"))
+}
+
+func TestSambaStillRemovesAndRenamesEveryKindOfFile(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, errors.Join(os.Mkdir(worker.path("folder"), 0o755), os.Mkdir(worker.path("other"), 0o755), os.Symlink("other/file", worker.path("link"))))
+	for _, name := range []string{"file", "._file", "other/file", "odd (deleted)", "taken"} {
+		must(t, worker.write(name, name))
+	}
+	artist.open("other/file", smbRead)
+	for _, name := range []string{"file", "folder", "odd (deleted)"} {
+		f := artist.open(name, smbAll)
+		must(t, errors.Join(f.rename(strings.ToUpper(name), false), f.rename("other/moved", false), f.rename(name, true), f.close()))
+	}
+	must(t, worker.holds("._file", "._file"))
+
+	if _, err := artist.tryOpen("late", smbRead); err == nil {
+		t.Fatal("a missing file was opened")
+	}
+	must(t, worker.write("late", ""))
+	f := artist.open("taken", smbAll)
+	must(t, errors.Join(f.rename("late", true), f.close(), worker.holds("late", "taken")))
+
+	for _, name := range []string{"file", "folder", "odd (deleted)", "link", "late"} {
+		must(t, artist.remove(name))
+	}
+	if left, err := os.ReadDir(string(worker)); len(left) != 1 {
+		t.Errorf("%v are left: %v", left, err)
+	}
+	must(t, worker.holds("other/file", "other/file"))
+}
+
+func TestARenameThatMayNotReplaceHasOneWinnerAmongSambas(t *testing.T) {
+	worker, artists := withSambas(t, 2)
+	for turn := range 20 {
+		version := fmt.Sprint("v", turn)
+		draft := func(artist int) string { return fmt.Sprint(version, "-by-", artist) }
+		var files [2]smbFile
+		for i, artist := range artists {
+			must(t, worker.write(draft(i), draft(i)))
+			files[i] = artist.open(draft(i), smbAll)
+		}
+		var results [2]error
+		var renames sync.WaitGroup
+		for i, f := range files {
+			renames.Go(func() { results[i] = f.rename(version, false) })
+		}
+		renames.Wait()
+		for i, f := range files {
+			if must(t, f.close()); results[1-i] == nil && errors.Is(results[i], smbNameCollision) {
+				must(t, worker.holds(draft(i), draft(i)))
+			} else {
+				must(t, errors.Join(results[i], worker.holds(version, draft(i))))
+			}
+		}
+	}
+}
+
+func TestASharedLockThroughSambaLastsAsLongAsAnyHolder(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, worker.write("cache", "data"))
+	rival, first, second := worker.open(t, "cache", os.O_RDWR), artist.open("cache", smbAll), artist.open("cache", smbAll)
+	must(t, errors.Join(first.lock(smbShared), second.lock(smbShared), first.close()))
+	if err := lockByte(rival, unix.F_WRLCK, 0); !errors.Is(err, unix.EAGAIN) {
+		t.Fatalf("a worker's lock gave %v beside the second holder's", err)
+	}
+	must(t, errors.Join(second.lock(smbUnlock), lockByte(rival, unix.F_WRLCK, 0)))
+}
+
+func TestSambaSoonProbesASilentWorkstation(t *testing.T) {
+	need(t, "smbd", "smbpasswd")
+	m := newMachine(t, strings.NewReplacer())
+	m.startSamba(t.TempDir())
+	m.connectSMB()
+	timer, err := m.run("", "sh", "-c", "until ss -Htno state established sport = 445 | grep -o 'keepalive,.*'; do sleep 0.1; done")
+	if must(t, err); strings.Contains(timer, "min") {
+		t.Errorf("the first probe is minutes away: %s", timer)
+	}
+}
+
+func TestARepublishedTextureAlwaysExistsThroughSamba(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, worker.write("skin", "texture"))
+	beside(t, 200, func(int) error { return worker.publish("skin", "texture") }, func() error {
+		f, err := artist.tryOpen("skin", smbRead)
+		if err != nil {
+			return err
+		}
+		return f.close()
+	})
+}
+
+// touchUnderViewer gives a texture a time in 2011, while a client has it open.
+func touchUnderViewer(t *testing.T, worker folder, viewer *smbConn) time.Time {
+	when := time.Date(2011, time.June, 1, 0, 0, 0, 0, time.UTC)
+	must(t, worker.write("skin", "texture"))
+	viewer.open("skin", smbRead)
+	must(t, os.Chtimes(worker.path("skin"), when, when))
+	return when
+}
+
+func TestSambaListsTheNewTimeOfAnOpenFile(t *testing.T) {
+	need(t, "smbd", "smbpasswd", "smbclient")
+	mounts, m := devtest.Start(t, devcluster.Options{Mounts: 2}).Mounts(), newMachine(t, strings.NewReplacer())
+	lister := m.startSamba(mounts[1])
+	touchUnderViewer(t, folder(mounts[0]), m.connectSMB())
+	if listing, err := lister.do("", "ls skin"); !strings.Contains(listing, " 2011\n") {
+		t.Errorf("the listing is %q: %v", listing, err)
+	}
+}
+
+func TestSambaGivesAHandleTheNewTimeOfAnOpenFile(t *testing.T) {
+	if !isSambaNew(t) {
+		knownbug.Open(t, "H4", errStale.Error())
+	}
+	worker, artist := withSamba(t)
+	want := touchUnderViewer(t, worker, artist)
+	if got := artist.open("skin", smbRead).modified(); !got.Equal(want) {
+		t.Errorf("%v: got %v, want %v", errStale, got, want)
+	}
+}
+
+func TestAnExclusiveLockOnAReadOnlyHandleBindsAWorker(t *testing.T) {
+	knownbug.Open(t, "H9", errUnbound.Error())
+	worker, artist := withSamba(t)
+	must(t, worker.write("shot", "data"))
+	must(t, artist.open("shot", smbRead).lock(smbExclusive))
+	if lockByte(worker.open(t, "shot", os.O_RDONLY), unix.F_RDLCK, 0) == nil {
+		t.Error(errUnbound)
+	}
+}
+
+func TestSambaRemovesALinkAndNotItsTarget(t *testing.T) {
+	if isAtLeast(t, 4, 22, "smbd", "--version") {
+		knownbug.Open(t, "H22", errLost.Error())
+	}
+	need(t, "smbpasswd", "smbclient")
+	share := folder(t.TempDir())
+	must(t, errors.Join(share.write("v3", "texture"), os.Symlink("v3", share.path("latest"))))
+	_, err := newMachine(t, strings.NewReplacer()).startSamba(string(share)).do("", "del latest")
+	must(t, errors.Join(err, share.holds("v3", "texture")))
+}
