@@ -126,6 +126,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Keeping jobs off the bare folder](bare-folder.md). What stops frames from reaching the worker's own disk?
 - [Knowing when a maker has finished](unclosed-files.md). When may a published file become immutable?
 - [Settings for Samba and Ganesha](gateways.md). How do SMB and NFS servers on a mount avoid serving stale files?
+- [Suspicions about the gateways](leads-gateways.md). Which were real?
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md). How are modes narrowed so that nobody gains a right?
 - [Importing and exporting a tree](import.md). How can 2 billion entries move in, when `rsync` would take 290 days?
 
