@@ -81,6 +81,8 @@ To ext4 the warm export took 8.6 s, where `cp -a` and a sync took 4.9 s. It sync
 Size and modification time miss a file that was rewritten with its time put back. So bytes are compared unless the copy has the fingerprint of its original's inode number and change time. Asking which of the two changed last was [not enough](bugs/O113-a-touched-copy-hides-new-bytes.md).
 A file is also read only once the clock's tick of its last change is over. Neither command takes leases on what it walks, so a killed one holds up no writer.
 
+[The four rules](transfer-rules.md) say what else a job must be sure of.
+
 ## The switches
 
 | Switch | What it gains | Why it is off |

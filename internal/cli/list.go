@@ -26,7 +26,7 @@ func readList(cmd *cobra.Command, name string) (_ []string, err error) {
 	return parseList(raw)
 }
 
-// parseList returns the lines that are not empty. If there is a NUL, that ends each. Bytes stay as they are unless a byte order
+// parseList returns the lines that are not blank. If there is a NUL, that ends each. Bytes stay as they are unless a byte order
 // mark says that they are UTF-16.
 func parseList(raw []byte) ([]string, error) {
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(raw))
@@ -44,5 +44,5 @@ func parseList(raw []byte) ([]string, error) {
 			return nil, errors.New("the list falls apart into letters, as UTF-32 does, and UTF-16 without a byte order mark: save it as UTF-8")
 		}
 	}
-	return slices.DeleteFunc(lines, func(line string) bool { return line == "" }), err
+	return slices.DeleteFunc(lines, func(line string) bool { return end != 0 && strings.TrimSpace(line) == "" }), err
 }

@@ -23,7 +23,7 @@ func TestAListIsReadAsItWasSavedOrRefused(t *testing.T) {
 		saved(unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)): nil,
 		saved(unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)):    nil,
 		saved(utf32.UTF32(utf32.LittleEndian, utf32.UseBOM)):          nil,
-		"a\rb\r":             {"a", "b"},
+		"a\r \rb\r":          {"a", "b"},
 		"a\r.\n\ncaf\xe9":    {"a\r.", "caf\xe9"},
 		"Icon\r\x00a\nb\x00": {"Icon\r", "a\nb"},
 	} {

@@ -17,7 +17,7 @@ An export has no such field, and puts 30 bits in the nanoseconds of the copy's a
 | A record outside the tree | Shares on other machines would lack it, and it would need pruning. |
 | Compare every file | That is `--verify`. Each repeat would read both trees whole. |
 
-Only the access time was built.
+Only the access time was built. At first it [said nothing of the copy](I23-the-mark-vouches-for-a-rewritten-copy.md).
 
 **Tests.** `transfer.TestATouchedCopyDoesNotHideNewBytes` and `TestSwappedFoldersOfSimilarFilesAreNoticed`. `TestARepeatComparesAFileOnceForEachChange` shows that an unchanged file is not read.
 

@@ -38,10 +38,33 @@ func (c *Client) Slowing(user uint32, bytes int) time.Duration {
 	return 0
 }
 
-// Slow waits out Slowing.
+// Slow waits out Slowing. A client in the background holds no lock of the kernel's, so it waits however long its turn takes.
 func (c *Client) Slow(ctx context.Context, user uint32, bytes int) {
-	if delay := c.Slowing(user, bytes); delay > 0 {
+	if c.background != nil {
+		for _, slowing := range c.Policy().Slowings {
+			c.awaitTurn(ctx, slowing, user, bytes)
+		}
+	} else if delay := c.Slowing(user, bytes); delay > 0 {
 		_ = clock.Sleep(ctx, delay) // the call itself will find that ctx has ended
+	}
+}
+
+// awaitTurn gives up if the slowing ends meanwhile, or ctx does.
+func (c *Client) awaitTurn(ctx context.Context, slowing config.Slowing, user uint32, bytes int) {
+	binds := func() bool {
+		return c.slowings.binds(slowing, c.clock.Wall(), user) && slices.Contains(c.Policy().Slowings, slowing)
+	}
+	if !binds() {
+		return
+	}
+	buckets, now := c.slowings.bucketsOf(slowing, c.Policy().Slowings), time.Now()
+	for _, turn := range []*rate.Reservation{buckets.ops.ReserveN(now, 1), buckets.bytes.ReserveN(now, bytes)} {
+		for turn.OK() && turn.Delay() > 0 {
+			if !binds() || clock.Sleep(ctx, min(turn.Delay(), longestSlowing)) != nil {
+				turn.Cancel()
+				break
+			}
+		}
 	}
 }
 

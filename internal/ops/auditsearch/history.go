@@ -5,7 +5,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -29,7 +28,7 @@ type move struct {
 	to    event.Place // or zero if it was removed
 }
 
-func isPrivate(p event.Place) bool { return strings.HasPrefix(string(p.Name), fsop.PrivatePrefix) }
+func isPrivate(p event.Place) bool { return fsop.IsPrivateName(string(p.Name)) }
 
 // add passes over private names, so that what `shoal rm` removes shows under the path that it was known by.
 func (h *history) add(e *event.Event, wanted func(ident.Ino) bool) {

@@ -53,7 +53,7 @@ func TestAnEventNeverShowsANameThatItsFileHadLost(t *testing.T) {
 		link(lent, work, "borrowed")
 		remove(work, "borrowed")
 
-		const failedClone = fsop.PrivatePrefix + "1"
+		const failedClone = fsop.PrivatePrefix + "0000000000000001-0000000000000001"
 		chmod(create(work, failedClone, syscall.S_IFDIR), "/work/"+failedClone)
 		must(0, c.Remove(ctx, root, fsop.Remove{Dir: work, Name: failedClone, IsDir: true}))
 		time.Sleep(time.Minute)

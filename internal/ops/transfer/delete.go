@@ -26,6 +26,8 @@ var (
 type deletions struct {
 	mu      sync.Mutex
 	waiting []deletion
+	// blocked has the paths of the blocked entries.
+	blocked map[string]bool
 }
 
 // deletion holds its folder unfinished.
@@ -65,6 +67,9 @@ func (j *Job) doom(f *folder, present, absent []*entry) (free []*entry) {
 		j.deletions.mu.Lock()
 		defer j.deletions.mu.Unlock()
 		j.deletions.waiting = append(j.deletions.waiting, d)
+		for _, e := range d.blocked {
+			j.deletions.blocked[e.from.path()] = true
+		}
 	}
 	return free
 }
@@ -75,13 +80,14 @@ func (j *Job) startDeletions(ctx context.Context) bool {
 	if j.deletions.waiting = nil; len(waiting) == 0 || ctx.Err() != nil {
 		return false
 	}
-	unwalked := map[string]bool{}
-	for _, d := range waiting {
-		for _, e := range d.blocked {
-			unwalked[e.from.path()] = true
-		}
+	var uncopied []*node
+	if j.Shares > 1 && !j.DryRun && !waiting[0].folder.everyShare {
+		uncopied = j.copyMoved(ctx, waiting)
 	}
-	late := j.findLatecomers(ctx, unwalked)
+	late := j.findLatecomers(ctx)
+	for _, n := range uncopied {
+		late.add(n)
+	}
 	for _, d := range waiting {
 		j.descend(d.folder.walk, func() {
 			defer j.release(ctx, d.folder)

@@ -214,8 +214,11 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 			return err
 		}
 	}
+	if !j.Only.isWhole() && len(j.Only.below) == 0 {
+		j.pass(from, "the list is empty, so nothing in it is copied")
+	}
 	j.files, j.folders, j.bytes = make(chan func()), semaphore.NewWeighted(foldersAtOnce), semaphore.NewWeighted(bytesAtOnce)
-	j.links.waiting = map[linkedFile]names{}
+	j.links.waiting, j.deletions.blocked = map[linkedFile]names{}, map[string]bool{}
 	var workers sync.WaitGroup
 	for range filesAtOnce {
 		workers.Go(func() {
@@ -225,7 +228,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 		})
 	}
 	j.walk(ctx, &folder{from: from, to: to, only: j.Only})
-	j.finishLinks(ctx, from, to)
+	j.finishLinks(ctx)
 	close(j.files)
 	workers.Wait()
 	return context.Cause(ctx)

@@ -63,9 +63,17 @@ func (l *latecomers) add(n *node) {
 	if l.names[n.name] = true; n.IsDir() {
 		return
 	}
-	for _, step := range timeSteps {
-		l.looks[look{n.Size, roundDown(n.Mtime, step)}] = true
+	for _, look := range looksOf(n) {
+		l.looks[look] = true
 	}
+}
+
+// looksOf returns how a file's copy may look, on one file system or another.
+func looksOf(original *node) (looks []look) {
+	for _, step := range timeSteps {
+		looks = append(looks, look{original.Size, roundDown(original.Mtime, step)})
+	}
+	return looks
 }
 
 // checkUnlike fails if a node of the target may be the only copy of a latecomer.
@@ -87,8 +95,8 @@ func (l *latecomers) checkUnlike(ctx context.Context, target side, old *node) er
 }
 
 // findLatecomers lists the selected folders of the source again. It describes files only in those that have changed.
-// It leaves out the paths that the walk has yet to enter.
-func (j *Job) findLatecomers(ctx context.Context, unwalked map[string]bool) *latecomers {
+// It leaves out the paths that a deletion has kept the walk from entering.
+func (j *Job) findLatecomers(ctx context.Context) *latecomers {
 	late := &latecomers{names: map[string]bool{}, looks: map[look]bool{}}
 	if !RuleLookAgain.Kept() {
 		return late
@@ -117,7 +125,7 @@ func (j *Job) findLatecomers(ctx context.Context, unwalked map[string]bool) *lat
 			}
 		})
 		for _, e := range entries {
-			if ctx.Err() == nil && e.err == nil && e.from.IsDir() && !unwalked[e.from.path()] && !j.isSameFolder(ctx, e.from, j.tops.to) {
+			if ctx.Err() == nil && e.err == nil && e.from.IsDir() && !j.deletions.blocked[e.from.path()] && !j.isSameFolder(ctx, e.from, j.tops.to) {
 				j.descend(&tasks, func() { search(&folder{from: e.from, only: e.only()}) })
 			}
 		}

@@ -50,16 +50,19 @@ func (j *Job) addLink(ctx context.Context, e *entry) {
 	}
 }
 
-// finishLinks starts to copy the files of which the walk has not met every name. If it has covered only a share or a list, the
+// finishLinks copies the files of which the walk has not met every name. If it has covered only a share or a list, the
 // others may be elsewhere in the tree. Each share that has one name of a file sees to them all, so none relies on another.
-func (j *Job) finishLinks(ctx context.Context, from, to *node) {
+func (j *Job) finishLinks(ctx context.Context) {
 	if len(j.links.waiting) > 0 && (j.Shares > 1 || j.Only != nil) {
-		others, doubtful := j.findOtherNames(ctx, from)
-		j.walk(ctx, &folder{from: from, to: new(*to), only: others, everyShare: true, doubtful: doubtful})
+		others, doubtful := j.findOtherNames(ctx, new(*j.tops.from))
+		j.walk(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: others, everyShare: true, doubtful: doubtful})
 	}
+	var tasks sync.WaitGroup
 	for _, all := range j.links.waiting {
-		j.files <- func() { j.copyLinked(ctx, all) }
+		j.offer(&tasks, func() { j.copyLinked(ctx, all) })
 	}
+	tasks.Wait()
+	clear(j.links.waiting)
 }
 
 // copyLinked makes the names of one file one file in the target. Other shares may be doing the same, so a share that has changed
@@ -71,13 +74,20 @@ func (j *Job) copyLinked(ctx context.Context, all names) {
 		defer j.release(ctx, all[path].folder)
 	}
 	first, contested := entries[0], j.Shares > 1 && !j.DryRun
-	if contested && !areJoined(entries) && !j.findAllAgain(ctx, entries) {
+	counts := map[fileID]uint32{}
+	for _, e := range entries {
+		if e.old != nil {
+			counts[e.old.id()] = max(counts[e.old.id()], e.old.Nlink)
+		}
+	}
+	if areJoined(entries) && judge(entries, counts)(first) && first.old.hasAttrsOf(first.want) && !j.doubts(first) {
 		return
 	}
-	mayStay := j.judge(entries)
-	if areJoined(entries) && mayStay(first) && first.old.hasAttrsOf(first.want) && !j.doubts(first) {
+	// The names are looked at after the counts. Otherwise one that another share takes away in between would hide an unseen one.
+	if contested && !j.findAllAgain(ctx, entries) {
 		return
 	}
+	mayStay := judge(entries, counts)
 	for try := 1; j.join(ctx, slices.Clone(entries), mayStay) && contested; try++ {
 		if !j.findAllAgain(ctx, entries) || areJoined(entries) {
 			return
@@ -136,8 +146,8 @@ func (j *Job) mustStayApart(ctx context.Context, e, first *entry) bool {
 }
 
 // judge returns seemsCopied for the names of one file. An old file that has any other name may be the copy of another original
-// too, so it cannot stay. One that has come since the last look is another share's copy.
-func (j *Job) judge(entries []*entry) func(*entry) bool {
+// too, so it cannot stay. counts has how many names each had at the first look. One that has come since is another job's copy.
+func judge(entries []*entry, counts map[fileID]uint32) func(*entry) bool {
 	seen := map[fileID]uint32{}
 	for _, e := range entries {
 		if e.old != nil {
@@ -145,7 +155,7 @@ func (j *Job) judge(entries []*entry) func(*entry) bool {
 		}
 	}
 	return func(e *entry) bool {
-		return e.old != nil && e.old.looksLike(e.from) && (seen[e.old.id()] >= e.old.Nlink || j.Shares > 1 && seen[e.old.id()] == 0)
+		return e.old != nil && e.old.looksLike(e.from) && seen[e.old.id()] >= counts[e.old.id()]
 	}
 }
 

@@ -48,6 +48,9 @@ func TestSlipsInAListFailAndItsOtherIdlePathsAreNamed(t *testing.T) {
 		for _, slip := range []string{`tex\skin`, "tex/skin ", " tex/skin", `"tex/skin"`, "TEX/skin", "tex/skin,120", "M\ttex/skin", "tex/s*", "tex/cafe\u0301", "\ufefftex/skin"} {
 			s.in(s.listing("tex/eye", slip), slip)
 		}
+		if len(s.in(s.listing()).passed) == 0 {
+			t.Error("nothing is said of an empty list")
+		}
 		options := s.listing("tex/eye", "tex/Eye", "tex/gone", "tex/skin")
 		options.Exclude = []string{"s*"}
 		if passed := slices.Sorted(slices.Values(s.in(options).passed)); !slices.Equal(passed, []string{"tex/Eye", "tex/gone", "tex/skin"}) {

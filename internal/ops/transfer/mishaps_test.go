@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -217,5 +218,20 @@ func TestNamesThatAreJoinedGetTheRightOneOfTwoSimilarFiles(t *testing.T) {
 		s.sh("ln -f v2 current")
 		s.in(plain)
 		s.wantSame()
+	})
+}
+
+func TestASlowingBindsATransferUntilItEnds(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("for i in $(seq 40); do echo frame > $i; done")
+		s.must(s.Admin().Slow(s.ctx, config.Slowing{Ops: 5, Bytes: 1 << 20, Until: time.Now().Add(14 * time.Second).Unix()}))
+		time.Sleep(time.Second)
+		began := time.Now()
+		s.in(plain)
+		in := time.Since(began)
+		s.out(plain)
+		if out := time.Since(began) - in; in < 7*time.Second || out < 3*time.Second || out > 7*time.Second {
+			t.Errorf("by the simulated clock the import took %v, and the export %v", in, out)
+		}
 	})
 }

@@ -3,11 +3,14 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 )
+
+var errLaysBare = errors.New("that would lay bare")
 
 // untended has the paths that have failed or are excluded, and those of the folders above them.
 type untended struct{ own, above sync.Map }
@@ -66,12 +69,12 @@ func (j *Job) checkNoMoreOpen(ctx context.Context, f *folder, from, old *node) (
 	if err != nil || original == nil && (!j.Delete || !j.Only.of(old).isWhole() || slices.ContainsFunc(strings.Split(old.path(), "/"), j.excluded.match)) {
 		return nil, err
 	} else if original == nil {
-		return nil, fmt.Errorf("that would lay bare %q, which has yet to be deleted", old.path())
+		return nil, fmt.Errorf("%w %q, which has yet to be deleted", errLaysBare, old.path())
 	} else if err := cmp.Or(j.source.describe(ctx, original), j.target.describe(ctx, old)); err != nil {
 		return nil, err
 	}
 	if want := j.wanted(f, original, old); old.Type() != want.Type() || !old.hasRightsOf(want) && old.GrantsBeyond(&want.Attr) != 0 {
-		return nil, fmt.Errorf("that would lay bare an old copy of %q, so copy or close that first", old.path())
+		return nil, fmt.Errorf("%w an old copy of %q, so copy or close that first", errLaysBare, old.path())
 	}
 	return original, nil
 }

@@ -144,9 +144,7 @@ func playSeed(s studio, seed uint64) {
 		p.change(p.source, p.random.IntN(12))
 		p.change(p.target, p.random.IntN(4))
 	}
-	if r := p.runOnce(false); !r.succeeded && len(r.source) > 1 {
-		p.Errorf("a last run with no trouble fails:\n%s", strings.Join(p.story, "\n"))
-	}
+	p.runOnce(false)
 }
 
 // change passes over the changes that the tree refuses.
@@ -194,7 +192,7 @@ func (p *play) change(t tree, times int) {
 }
 
 // runOnce draws a run, makes it and has it judged. Without trouble it is a whole one that deletes.
-func (p *play) runOnce(trouble bool) *run {
+func (p *play) runOnce(trouble bool) {
 	oneIn := func(n int) bool { return trouble && p.oneIn(n) }
 	r := &run{deletes: !oneIn(3), early: p.source.picture(), before: p.target.picture()}
 	options := transfer.Options{Delete: r.deletes, Verify: oneIn(4)}
@@ -252,6 +250,9 @@ func (p *play) runOnce(trouble bool) *run {
 	running.Wait()
 	r.source, r.after = p.source.picture(), p.target.picture()
 	wrongs := r.judge()
+	if mishap == "no mishap" && r.list == nil && r.excluded == "" && r.deletes && len(r.source) > 1 && !r.succeeded {
+		wrongs = append(wrongs, "it fails for no reason")
+	}
 	for _, moment := range moments {
 		then := run{early: r.early, source: r.source, before: r.before, after: moment}
 		then.judgeOpenness(func(format string, args ...any) { wrongs = append(wrongs, "meanwhile "+fmt.Sprintf(format, args...)) })
@@ -259,7 +260,6 @@ func (p *play) runOnce(trouble bool) *run {
 	if len(wrongs) > 0 {
 		p.Fatalf("%s\n%s\n\tchanges %q\n\tresult %v", strings.Join(wrongs, "\n"), strings.Join(p.story, "\n"), changes, r.after)
 	}
-	return r
 }
 
 func (p *play) start(ctx context.Context, o *outcome) error {

@@ -67,3 +67,33 @@ func TestAShareFollowsAnotherThatReplacesAFileWithAFolder(t *testing.T) {
 		s.copyLocally(transfer.Options{Share: share, Shares: 2})
 	}
 }
+
+func TestAShareCopiesAMovedFileBeforeItDeletesTheOldCopy(t *testing.T) {
+	for share := range 2 {
+		s := localStudio(t)
+		s.sh("for i in 1 2 3 4 5 6; do mkdir -p wip$i/shot final$i; echo $i > wip$i/shot/frame; ln wip$i/shot/frame wip$i/shot/link; done; ln wip1/shot/frame ..")
+		s.copyLocally(plain)
+		s.sh("for i in 1 2 3 4 5 6; do mv wip$i/shot final$i; done")
+		s.copyLocally(transfer.Options{Delete: true, Share: share, Shares: 2})
+		if frames := s.sh("cat ../out/*/shot/frame | sort -u | xargs"); frames != "1 2 3 4 5 6\n" {
+			t.Errorf("the copy has only the frames %s", frames)
+		}
+		s.copyLocally(transfer.Options{Delete: true, Share: 1 - share, Shares: 2})
+		if found := s.differences(); found != "" {
+			t.Errorf("the trees differ:\n%s", found)
+		}
+	}
+}
+
+func TestAShareLeavesAFolderThatItCannotOpenToItsOwnShare(t *testing.T) {
+	s := localStudio(t)
+	s.sh("touch hero; for i in $(seq 16); do mkdir -p $i/tex; ln hero $i/tex; touch $i/tex/removed; done; chmod 750 */tex")
+	s.copyLocally(plain)
+	s.sh("rm */tex/removed; chgrp 5 */tex")
+	for share := range 2 {
+		s.copyLocally(transfer.Options{Delete: true, Share: share, Shares: 2})
+	}
+	if found := s.differences(); found != "" {
+		t.Errorf("the trees differ:\n%s", found)
+	}
+}

@@ -56,6 +56,13 @@ func (j *Job) walk(ctx context.Context, top *folder) {
 	}
 }
 
+// targetTop is for a further walk, which must describe the top anew.
+func (j *Job) targetTop() *node {
+	top := *j.tops.to
+	top.stated = false
+	return &top
+}
+
 // descend runs a task for a subfolder, or for a part of a folder. It never waits for a turn, so the walk goes deep before it goes wide.
 func (j *Job) descend(tasks *sync.WaitGroup, task func()) {
 	if !j.folders.TryAcquire(1) {
@@ -210,10 +217,13 @@ func (j *Job) finish(ctx context.Context, f *folder) (err error) {
 		have, err = describeAgain(ctx, j.target, f.to)
 	}
 	if err == nil && opens(have, want) {
-		if !mine && !f.disturbed.Load() && (f.parent == nil || j.Only.of(f.from.parent).reaches(f.from.name)) {
+		mayLeave := !mine && (f.parent == nil || j.Only.of(f.from.parent).reaches(f.from.name))
+		if mayLeave && !f.disturbed.Load() {
 			return nil
 		}
-		err = j.checkMayOpen(ctx, f)
+		if err = j.checkMayOpen(ctx, f); mayLeave && errors.Is(err, errLaysBare) {
+			return nil
+		}
 	}
 	if err == nil && (differs || f.changed.Load() || f.disturbed.Load()) {
 		err = j.target.restate(ctx, have, want)

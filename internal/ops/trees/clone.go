@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -158,8 +157,6 @@ func errLeft(path string) error {
 	return fmt.Errorf("%q was moved or removed meanwhile, so nothing was cloned: try again, or clone from a snapshot", path)
 }
 
-func isPrivate(name string) bool { return strings.HasPrefix(name, fsop.PrivatePrefix) }
-
 func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, dir ident.Ino, name string) error {
 	if !c.user.May(&from.Attr, unix.R_OK|unix.X_OK) {
 		return syscall.EACCES
@@ -175,7 +172,7 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, di
 	}
 	c.addFolder(f, dir)
 	err = c.each(ctx, c.source, f.path, &f.from, func(ctx context.Context, at place) error {
-		if isPrivate(at.Name) { // That may be this job's own work.
+		if fsop.IsPrivateName(at.Name) { // That may be this job's own work.
 			return nil
 		}
 		return c.copy(ctx, at, made.Ino, at.Name)

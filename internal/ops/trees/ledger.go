@@ -85,7 +85,7 @@ func (l *ledger) noteArrived(in *folder, entries []fsop.DirEntry, made []ident.I
 	defer l.mu.Unlock()
 	for _, entry := range entries {
 		entry.Inode = nil
-		if a := (arrival{in, entry}); !isPrivate(entry.Name) && !slices.Contains(l.arrivals[entry.Ino], a) {
+		if a := (arrival{in, entry}); !fsop.IsPrivateName(entry.Name) && !slices.Contains(l.arrivals[entry.Ino], a) {
 			l.arrivals[entry.Ino] = append(l.arrivals[entry.Ino], a)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // PrivatePrefix begins the name under which `shoal clone` builds a tree, and that to which `shoal rm` first moves one.
 const PrivatePrefix = ".shoal-job-"
 
-var privateName = regexp.MustCompile("^" + regexp.QuoteMeta(PrivatePrefix) + "[0-9a-f]{16}-[0-9a-f]{16}(-failed)?$")
+var privateName = regexp.MustCompile("^" + regexp.QuoteMeta(PrivatePrefix) + "[0-9a-f]{16}-[0-9a-f]{16}(-failed)*$")
 
 // IsPrivateName reports whether a name is such a one. Those that only begin in the same way are users'.
 func IsPrivateName(name string) bool { return privateName.MatchString(name) }

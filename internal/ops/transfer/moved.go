@@ -1,0 +1,102 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// moveSearch finds where the originals of some doomed files have gone.
+type moveSearch struct {
+	job *Job
+	// doomed has their looks.
+	doomed map[look]bool
+	tasks  sync.WaitGroup
+
+	mu    sync.Mutex
+	found []*node
+}
+
+// copyMoved comes before a share deletes. A file may have moved into a folder of another share, which may have run already or may
+// never run, so this share copies it there. It returns the originals that have no copy all the same.
+func (j *Job) copyMoved(ctx context.Context, waiting []deletion) (uncopied []*node) {
+	s := &moveSearch{job: j, doomed: map[look]bool{}}
+	for _, d := range waiting {
+		for _, e := range d.doomed {
+			j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
+		}
+	}
+	if s.tasks.Wait(); len(s.doomed) > 0 {
+		s.search(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: j.Only})
+	}
+	if s.tasks.Wait(); len(s.found) == 0 {
+		return nil
+	}
+	moved := new(Selection)
+	for _, n := range s.found {
+		moved.add(n.path())
+	}
+	j.walk(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: moved, everyShare: true})
+	j.finishLinks(ctx)
+	for _, n := range s.found {
+		if old := j.findCopy(ctx, n); old == nil {
+			uncopied = append(uncopied, n)
+		}
+	}
+	return uncopied
+}
+
+func (s *moveSearch) noteDoomed(ctx context.Context, old *node) {
+	j := s.job
+	if !s.check(ctx, old, j.target.describe(ctx, old)) {
+		return
+	}
+	if !old.IsDir() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.doomed[look{old.Size, old.Mtime}] = true
+		return
+	}
+	entries, err := j.target.list(ctx, old)
+	s.check(ctx, old, err)
+	for _, n := range entries {
+		j.descend(&s.tasks, func() { s.noteDoomed(ctx, n) })
+	}
+}
+
+// search describes only the files whose names the target lacks.
+func (s *moveSearch) search(ctx context.Context, f *folder) {
+	j, copies := s.job, map[string]*node{}
+	entries, err := j.listSource(ctx, f)
+	if s.check(ctx, f.from, err); f.to != nil && f.to.IsDir() {
+		all, err := j.target.list(ctx, f.to)
+		s.check(ctx, f.to, err)
+		for _, old := range all {
+			copies[old.name] = old
+		}
+	}
+	for _, e := range entries {
+		old := copies[e.name]
+		if ctx.Err() != nil || j.excluded.match(e.name) || !s.check(ctx, f.from, e.err) || e.from == nil {
+			continue
+		}
+		if mustDescribe := e.from.Type() == 0 || old == nil && !e.from.IsDir(); mustDescribe && !s.check(ctx, e.from, j.source.describe(ctx, e.from)) {
+			continue
+		}
+		if e.from.IsDir() {
+			j.descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: old, only: e.only()}) })
+		} else if old == nil && e.only().isWhole() && slices.ContainsFunc(looksOf(e.from), func(l look) bool { return s.doomed[l] }) {
+			s.mu.Lock()
+			s.found = append(s.found, e.from)
+			s.mu.Unlock()
+		}
+	}
+}
+
+func (s *moveSearch) check(ctx context.Context, n *node, err error) (ok bool) {
+	if err != nil && !isGone(err) && !hasVanished(err) {
+		s.job.fail(ctx, n, fmt.Errorf("it cannot be searched for files that have moved: %w", err))
+	}
+	return err == nil
+}
