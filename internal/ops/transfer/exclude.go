@@ -34,6 +34,15 @@ func newExclusions(patterns []string) (all exclusions, _ error) {
 // alternatives finds what bash expands, and find and rsync take letter by letter.
 var alternatives = regexp.MustCompile(`(^|[^\\])(\{.*(,|\.\.).*\}|[!@+]\(.*\)|\(.*\|.*\))`)
 
+// wideClasses gives the named classes what they have in a UTF-8 locale. Go's have only ASCII.
+var wideClasses = strings.NewReplacer(
+	"[:upper:]", `\p{Lu}\p{Lt}`, "[:lower:]", `\p{Ll}`, "[:alpha:]", `\pL`, "[:alnum:]", `\pL\p{Nd}`, "[:word:]", `\pL\p{Nd}_`,
+	"[:punct:]", `\pP\pS`, "[:graph:]", `\pL\pM\pN\pP\pS`, "[:print:]", `\pL\pM\pN\pP\pS\p{Zs}`,
+	"[:space:]", `\s\v\pZ`, "[:blank:]", `\t\p{Zs}`, "[:cntrl:]", `\p{Cc}`)
+
+// brackets finds each bracket expression. Its first group is a named class that lacks the outer brackets.
+var brackets = regexp.MustCompile(`(\[:[a-z]+:\])|\[[!^]?\]?(\[:[a-z]+:\]|[^\]])*\]`)
+
 func compilePattern(given string) (*regexp.Regexp, error) {
 	expression, err := pattern.Regexp(given, pattern.EntireString)
 	switch {
@@ -49,8 +58,10 @@ func compilePattern(given string) (*regexp.Regexp, error) {
 		return nil, errors.New("give each alternative an --exclude of its own, or put a backslash before the bracket")
 	case strings.Count(expression, `\[`) > strings.Count(given, `\[`):
 		return nil, errors.New("close its [, or put a backslash before that")
+	case slices.ContainsFunc(brackets.FindAllStringSubmatch(given, -1), func(groups []string) bool { return groups[1] != "" }):
+		return nil, errors.New("write a class in two pairs of brackets, as in [[:digit:]]")
 	}
-	return regexp.Compile(expression)
+	return regexp.Compile(wideClasses.Replace(expression))
 }
 
 func (x exclusions) match(name string) bool {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // oddities are those of a file system that the kernel reaches through FUSE.
@@ -253,4 +254,27 @@ func TestAPartialFileThatMustStayIsReported(t *testing.T) {
 	o.GiveSource(s.quirks)
 	s.must(o.CopyLocally(s.ctx, s.local("old"), s.local(s.mountOddly("out", oddities{refusesUnlinks: true}))))
 	s.wantFailures(o, nil, []string{strings.TrimSpace(s.sh("ls -A ../out")), "frame"})
+}
+
+func TestACopyRefusesNoWriterOfItsSource(t *testing.T) {
+	knownbug.OnRequest(t, "I25")
+	s := localStudio(t)
+	s.sh("echo one > log")
+	ctx, stop := context.WithCancel(s.ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() {
+		for ctx.Err() == nil {
+			fd, err := unix.Open(s.local("old/log"), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+			if err != nil {
+				t.Errorf("the writer gets %v", err)
+				return
+			}
+			unix.Close(fd)
+		}
+	})
+	for i := 0; i < 500 && !t.Failed(); i++ {
+		s.copyLocally(transfer.Options{Verify: true})
+	}
 }

@@ -94,16 +94,16 @@ func failing(call, path string) transfer.Quirks {
 }
 
 func TestPatternsMatchAsInTheShellOrAreRefused(t *testing.T) {
-	for _, pattern := range []string{".[!.]*", ".[^.]*", "v[[:digit:]]*", "[]v]2", "*", `\[a\]`, "[a-]", "? (1)", `\{a,b}`} {
+	for _, pattern := range []string{".[!.]*", ".[^.]*", "v[[:digit:]]*", "[[:upper:]]*", "[![:lower:][:punct:]]*", "[]v]2", "*", `\[a\]`, "[a-]", "? (1)", `\{a,b}`} {
 		s := localStudio(t)
-		s.sh("touch lost+found kept; cd ../out; touch -- .git v2 vx a - '[a]' 'a (1)' '{a,b}'")
-		want := s.sh("cd ../out; find . -mindepth 1 -name '" + pattern + "' | sort")
+		s.sh("touch lost+found kept; cd ../out; touch -- .git \u00c9clairage v2 vx a - '[a]' 'a (1)' '{a,b}'")
+		want := s.sh("cd ../out; LC_ALL=C.UTF-8 find . -mindepth 1 -name '" + pattern + "' | sort")
 		s.copyLocally(transfer.Options{Delete: true, Exclude: []string{pattern}})
 		if got := s.sh("cd ../out; rm -f lost+found kept; find . -mindepth 1 | sort"); got != want || got == "" {
 			t.Errorf("%q protects %q, and matches %q for find", pattern, got, want)
 		}
 	}
-	for _, pattern := range []string{"", "a/b", "tmp/", "v[0-9", "[[:number:]]", "[z-a]", `a\`, "*.{tmp,bak}", "v{1..3}", "@(a|b)", "!(a)", "caf\xe9"} {
+	for _, pattern := range []string{"", "a/b", "tmp/", "v[0-9", "[[:number:]]", "v[:digit:]", "[z-a]", `a\`, "*.{tmp,bak}", "v{1..3}", "@(a|b)", "!(a)", "caf\xe9"} {
 		if transfer.CheckPatterns([]string{pattern}) == nil {
 			t.Errorf("%q is accepted", pattern)
 		}

@@ -25,8 +25,8 @@ func (u *untended) add(n *node) {
 }
 
 // checkMayOpen fails if opening a folder's copy would lay bare an old file, which the job has not been able or asked to see to.
-func (j *Job) checkMayOpen(ctx context.Context, f *folder) error {
-	if f.made || j.DryRun {
+func (j *Job) checkMayOpen(ctx context.Context, f *folder, want *node) error {
+	if f.made || j.DryRun || !opens(f.to, want) { // Another share may have closed it for a moment since the job entered it.
 		return nil
 	}
 	// If it has covered the whole folder, it need only look where something is untended.

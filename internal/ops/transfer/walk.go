@@ -221,7 +221,7 @@ func (j *Job) finish(ctx context.Context, f *folder) (err error) {
 		if mayLeave && !f.disturbed.Load() {
 			return nil
 		}
-		if err = j.checkMayOpen(ctx, f); mayLeave && errors.Is(err, errLaysBare) {
+		if err = j.checkMayOpen(ctx, f, want); mayLeave && errors.Is(err, errLaysBare) {
 			return nil
 		}
 	}
