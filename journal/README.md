@@ -83,6 +83,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Snapshots](snapshots.md). How do 1,024 logs agree on one instant without stalling a render?
 - [Clones, removal and backups](clones-and-backups.md). How is a tree copied without its bytes, or backed up without a stop?
 - [Jobs beside renames](jobs-beside-renames.md). How does a clone miss nothing, and a removal take nothing else, while the tree changes?
+- [Typed paths](typed-paths.md). Which place does a command's path mean?
 - [Projects: usage, quotas and confined credentials](projects.md). How are a show's usage and quota kept exact across shards?
 - [Finding and slowing one job](jobs.md). How does an operator rein in one job without failing it?
 - [POSIX ACLs](acls.md). Where are ACLs stored, and what do they cost a mount?
@@ -159,6 +160,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Leads on locks, the keeper and the Go client](leads-locks.md)
 - [Leads and exceptions of names and permissions](leads-names.md)
 - [Leads in the operator's tools](leads-operator.md)
+- [Leads on removing, cloning and freezing](leads-commands.md)
 - [Leads in planning, the journal and the simulator](leads-planning.md)
 
 ## Bugs

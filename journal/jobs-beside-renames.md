@@ -37,3 +37,4 @@ A subfolder that leaves the source no longer fails the clone. Its copy is droppe
 ## The simulator
 
 `testkit/simulation/jobs` keeps files and folders moving, exchanging and passing through temporary folders during clones, removals and repairs, with kills, pauses, cuts, resizes and salvages.
+Seeds 1 to 2,000 passed before the fixes landed, and 2,001 to 4,000 after. Without the catch-up, the very first seed lacked a file.
