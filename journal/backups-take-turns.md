@@ -20,4 +20,6 @@ Otherwise its name is retired, and no listing shows it even if it lands. We firs
 
 At first a pruned backup's name stayed retired too. A tester, a model, put such a backup back from the bucket's versions, and the next prune deleted it again. Now only fenced names stay hidden.
 
+Each turn also names its own snapshot. While they shared one name, the same tester saw half of all pairs that started together leave no backup.
+
 A backup of 0.4.0 takes no turn, so do not run one beside a backup of a later release.

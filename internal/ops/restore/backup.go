@@ -71,15 +71,12 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
-	// A snapshot of this name is from a backup that was killed. If that backup still runs instead, this one takes its place.
 	temporary := fmt.Sprintf("backup-%08x", v.ID)
-	if o.Snapshot != temporary {
-		if err := o.deleteSnapshot(ctx, temporary); err != nil {
-			return "", err
-		}
+	if err := o.deleteLeftovers(ctx, t, temporary); err != nil {
+		return "", err
 	}
 	if o.Snapshot == "" {
-		o.Snapshot = temporary
+		o.Snapshot = fmt.Sprintf("%s%08x", temporary, uint32(t.holder))
 		if err := o.Cluster.CreateSnapshot(ctx, o.Snapshot, o.Waiting); err != nil {
 			return "", err
 		}
@@ -110,12 +107,22 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	return c.name(), o.Cluster.NoteBackup(ctx, taken, o.Waiting)
 }
 
-func (o BackupOptions) deleteSnapshot(ctx context.Context, name string) error {
-	numbers, err := o.Cluster.FindSnapshots(ctx, name)
-	if errors.Is(err, admin.ErrNoSnapshot) {
-		return nil
-	} else if err != nil {
+// deleteLeftovers deletes the snapshots of earlier backups, whose names begin alike.
+func (o BackupOptions) deleteLeftovers(ctx context.Context, t *turn, prefix string) error {
+	all, err := o.Cluster.Snapshots(ctx)
+	if err != nil {
 		return err
+	}
+	var numbers []ident.Epoch
+	for _, s := range all.Kept {
+		if strings.HasPrefix(s.Name, prefix) && s.Name != o.Snapshot {
+			numbers = append(numbers, s.Number)
+		}
+	}
+	if len(numbers) == 0 {
+		return nil
+	} else if t.isOver(ctx) { // One of them may be a later backup's.
+		return ErrOvertaken
 	}
 	return o.Cluster.DeleteSnapshots(ctx, numbers, o.Waiting)
 }

@@ -180,6 +180,26 @@ func TestAPrunedBackupThatIsPutBackCountsAgain(t *testing.T) {
 	})
 }
 
+func TestOneOfTwoBackupsThatStartTogetherSucceeds(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
+		s.put("a", "frame")
+		o, ended := restore.BackupOptions{Target: s.NewBucket()}, make(chan error)
+		for range 20 {
+			go func() {
+				_, _, err := s.backUpRunning(s.ctx, o)
+				ended <- err
+			}()
+			_, _, err := s.backUpRunning(s.ctx, o)
+			if other := <-ended; err != nil && other != nil {
+				s.Fatal(err, other)
+			}
+		}
+		if left := must(s.Admin().Snapshots(s.ctx)).Kept; len(left) > 0 {
+			s.Errorf("the snapshots %+v are left", left)
+		}
+	})
+}
+
 // held is a way to a bucket on which the requests for some keys wait, and then land even if their sender has given up.
 type held struct {
 	bucket.Bucket

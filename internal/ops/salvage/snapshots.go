@@ -57,26 +57,27 @@ func (s *Shard) keeps(snapshot ident.Epoch) bool {
 
 // SnapshotsGivenUp names those that the salvage leaves incomplete, or of which it leaves nothing.
 func (p *Plan) SnapshotsGivenUp() (names []string) {
-	var known config.Snapshots
+	if p.config == nil {
+		return nil
+	}
+	known, all := p.config.Snapshots.Kept, map[ident.Epoch]string{}
 	if p.NewConfiguration {
-		known = p.ledger.Snapshots
-	} else if p.config != nil {
-		known = p.config.Snapshots
+		known = p.ledger.Snapshots.Kept
+	}
+	for _, kept := range known {
+		all[kept.Number] = kept.Name
 	}
 	for _, s := range p.Shards {
-		for _, kept := range known.Kept {
-			if s.Obstacle == nil && !s.keeps(kept.Number) {
-				names = append(names, kept.Name)
-			}
+		for _, m := range slices.Concat(s.marks, s.unstored) {
+			all[m.Number] = cmp.Or(all[m.Number], m.Name)
 		}
-		for _, m := range s.unstored {
-			if s.Obstacle == nil && !known.IsDropped(m.Number) {
-				names = append(names, m.Name)
-			}
-		}
-		slices.Sort(names)
-		names = slices.Compact(names)
 	}
+	for number, name := range all {
+		if !p.config.Snapshots.IsDropped(number) && slices.ContainsFunc(p.Shards, func(s Shard) bool { return s.Obstacle == nil && !s.keeps(number) }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
 	return names
 }
 
