@@ -9,8 +9,17 @@
 **Fix.** If either process survives, it holds the device until the changes are over (K13). Under systemd, [systemd holds it too](../systemd-store.md), and the next keeper replays the calls.
 We first held that a third process would only move the problem, which is true of any process in the mount's control group.
 
-**Left.** A mount in the foreground, without root or without systemd has no such holder.
+**Fix for the rerun.** A mount in the foreground, without root or without systemd has no such holder, and nothing can stop its last message. But the harm is that it lands on a rerun's work.
+The deadline on each frame already tells the owner when the sender was last alive. So the owner notes when each inode or name was last changed, and by whom. If another client has changed it since,
+the owner first pings the sender, and a dead one never answers (`server/shard/commit/overtaken.go`). No message or format has changed, so it holds for older clients too.
+
+A change passes once it has been confirmed, or clients nearer to the owner could starve it. We passed over a position in each change, which would need a new field and a gate.
+
+**Left.** The change can still land before the rerun's. It can land after it if the two touch different things, as a removal of a name and a rewrite in place do, or if the shard has moved in between.
+So can a rename onto a name in another shard, and a change whose sender dies between its confirmation and its record.
 
 **Test.** `mount.TestAKilledServiceLetsNoCallerGoBeforeItsChangeIsOver` passes. `TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver` has no manager, and is expected to fail.
 
-**Cost.** None.
+`simulation.TestCallsThatAreOverNeedTheirRules` has a dead client's write and its removal arrive after a rerun's change, with and without the rule.
+
+**Cost.** A change that another client's has overtaken takes one more round trip, and is planned twice. Each shard has 127 places for these notes, so unrelated changes sometimes pay too. This was reasoned, and not timed.

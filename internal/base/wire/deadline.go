@@ -43,14 +43,34 @@ func Wanted(ctx context.Context) bool {
 
 // AwaitWanted asks the caller for a new deadline until Wanted is true, or the call ends.
 func AwaitWanted(ctx context.Context) error {
-	for !Wanted(ctx) {
+	return pingUntil(ctx, func() bool { return Wanted(ctx) })
+}
+
+// HeardSince reports whether the caller of a handler has sent a frame at or after a reading of the server's clock.
+func HeardSince(ctx context.Context, since clock.Instant) bool {
+	c, remote := ctx.Value(connKey{}).(*serverConn)
+	return !remote || clock.Instant(c.deadline.Load())-slowest(clock.Instant(WantedFor)) >= since
+}
+
+// Confirm is AwaitWanted that also waits for a frame which the caller has yet to send.
+func Confirm(ctx context.Context) error {
+	c, remote := ctx.Value(connKey{}).(*serverConn)
+	if !remote {
+		return AwaitWanted(ctx)
+	}
+	now := c.server.clock.Now()
+	return pingUntil(ctx, func() bool { return HeardSince(ctx, now) && Wanted(ctx) })
+}
+
+func pingUntil(ctx context.Context, met func() bool) error {
+	for !met() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		c, _ := ctx.Value(connKey{}).(*serverConn)
 		c.renewed.CompareAndSwap(nil, new(make(chan struct{})))
 		renewed := c.renewed.Load()
-		if renewed == nil {
+		if renewed == nil || met() {
 			continue
 		}
 		c.socket.hadTurn.Store(true) // After as long a wait again, the new deadline would have passed too.

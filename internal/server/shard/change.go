@@ -108,17 +108,20 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		o.writeTurns.await(ctx, o.commits, w)
 		defer o.writeTurns.pass(w)
 	}
+	confirmed := false
 	for repeated := req.Ticket.Retry; ; repeated = true {
 		err := accountant{o}.withAllowance(ctx, func(refused *namespace.OverAllowanceError) error {
 			req.Refused = refused
-			err := o.try(ctx, req, payload, repeated, reply)
+			err := o.try(ctx, req, payload, repeated, confirmed, reply)
 			_, req.Draws = err.(*namespace.OverAllowanceError) //nolint:errorlint // obstacles are returned bare
 			return err
 		})
 		if err == nil {
 			return
 		}
-		if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
+		if confirmed = errors.Is(err, commit.ErrOvertaken); confirmed {
+			err = wire.Confirm(ctx)
+		} else if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
 			err = o.recall(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
 		} else if unflushed, is := errors.AsType[*namespace.UnflushedError](err); is {
@@ -136,7 +139,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 
 // try gets room in the journal and the client's slot, and then carries the change out. It either sees to the reply, or
 // returns an error.
-func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, repeated bool, reply func(*fsop.Reply, error)) error {
+func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte, repeated, confirmed bool, reply func(*fsop.Reply, error)) error {
 	if err := o.awaitGap(ctx, req.Subject()); err != nil {
 		return err
 	}
@@ -154,6 +157,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		return err
 	}
 	m := newMaker(o, req)
+	m.confirmed = confirmed
 	answer, unsettled, err := o.carryOut(ctx, req, m, payload, room)
 	if err != nil {
 		o.releaseSlot(mine)
@@ -255,6 +259,9 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}
+			if err == nil && outcome.Errno == 0 {
+				err = o.commits.TakeTurn(ctx, req.Ticket.Client, targetsOf(req.Change), m.confirmed || req.LeaseWrites != nil)
+			}
 			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
 				m.answer, m.alone = &outcome.Answer, req.LeaseWrites == nil && !req.Background
 			}
@@ -291,6 +298,17 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		}
 		return outcome.Answer, unsettled, nil
 	}
+}
+
+// targetsOf returns the names or the inode that a change alters. It leaves out locks, which lapse with a dead client, and
+// the writes under a lease, for which the request for that lease has stood.
+func targetsOf(c *fsop.Change) []fsop.Key {
+	if c.SetLock != nil || c.Write != nil && c.Write.Grant != 0 {
+		return nil
+	} else if names := namesOf(c); names != nil || c.Create != nil {
+		return names
+	}
+	return []fsop.Key{fsop.AttrKey(c.Subject())}
 }
 
 // refuse answers a change with the errno that another shard gave.

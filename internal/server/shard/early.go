@@ -34,6 +34,8 @@ type maker struct {
 	// That holds for a lock too, since whoever asks about locks reads the latest state, and waits until that is visible.
 	// It is not set for a change in the background, which is not worth three more messages.
 	alone bool
+	// confirmed is as in commit.Pipeline.TakeTurn.
+	confirmed bool
 	// barsACLs is as in namespace.View.
 	barsACLs bool
 }

@@ -45,6 +45,21 @@ func lateAppend(delay time.Duration) func(w world, writer *fsclient.Client, f *f
 	}
 }
 
+// diesWhileSending has the writer's change spend a second in the network. Nothing that the writer sends afterwards arrives in the next hour.
+func (w world) diesWhileSending(change func(context.Context) error) {
+	delay := func(by time.Duration) {
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.Net.SetLinkDelay("writer", string(name), by, by)
+		}
+	}
+	delay(time.Second)
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	go func() { _ = change(ctx) }() // nobody is left to hear the outcome
+	time.Sleep(100 * time.Millisecond)
+	delay(time.Hour)
+}
+
 // stallDisks has the next sync of each journal outlast a call that is given up.
 func (w world) stallDisks() {
 	setLatency := func(latency time.Duration) {
@@ -67,6 +82,35 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 	}{
 		{"write arrives before its deadline", fsclient.RuleSeeOut, lateAppend(time.Second)},
 		{"write arrives after its deadline", commit.RuleWanted, lateAppend(8 * time.Second)},
+
+		{"dead client's write arrives after a rerun's", commit.RuleConfirmOvertaken, func(w world, writer *fsclient.Client, f *file) error {
+			rerun := w.client("rerun")
+			w.diesWhileSending(func(ctx context.Context) error { return f.append(ctx, writer, 100) })
+			if _, err := rerun.SetAttr(w.ctx, root, fsop.SetAttr{Ino: f.ino, Size: new(uint64(7))}); err != nil {
+				w.Fatal(err)
+			}
+			time.Sleep(fsop.OverAfter)
+			if size := w.attr(rerun, f.ino).Size; size != 7 {
+				return fmt.Errorf("the rerun's 7 bytes became %d", size)
+			}
+			return nil
+		}},
+
+		{"dead client's removal arrives after a rerun's publication", commit.RuleConfirmOvertaken, func(w world, writer *fsclient.Client, _ *file) error {
+			rerun := w.client("rerun")
+			w.newFile(rerun, ident.Root, "new", 100)
+			w.diesWhileSending(func(ctx context.Context) error {
+				return writer.Remove(ctx, root, fsop.Remove{Dir: ident.Root, Name: "f"})
+			})
+			if err := rerun.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "new", NewDir: ident.Root, NewName: "f"}); err != nil {
+				w.Fatal(err)
+			}
+			time.Sleep(fsop.OverAfter)
+			if w.lookup(rerun, ident.Root, "f") == 0 {
+				return errors.New("the rerun's file is gone")
+			}
+			return nil
+		}},
 
 		{"votes arrive after the deadline", commit.RuleWanted, func(w world, writer *fsclient.Client, _ *file) error {
 			dir, reader := w.dirApart(writer, ident.Root, "dir", ident.Root), w.client("reader")

@@ -125,6 +125,8 @@ type Pipeline struct {
 	// holds counts the intents that hold each key, and wanted counts the requests that wait for those holds to end.
 	holds  namespace.Holds
 	wanted map[fsop.Key]int
+	// lastChanges is for TakeTurn.
+	lastChanges lastChanges
 	// pauses counts those who keep all records out of the log.
 	pauses int
 	// longestAbandoned is the longest pause that Quiesce has given up.
