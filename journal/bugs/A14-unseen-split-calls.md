@@ -14,4 +14,6 @@
 
 **What was passed over**, by reasoning. The second piece of an asynchronous write can be handled first, so every small unseen write would have to wait until all earlier requests had been looked at. A read's second piece cannot be told from a new call: the version of the first would be stale for a new call, and an error would end the old one short, which programs take for the end of the file.
 
+**Larger requests** have not been tried. From Linux 6.13 a request could hold all the pages of a call of 1 MiB, but only if `fs.fuse.max_pages_limit` is raised from 256. That is the whole machine's setting, and we had no virtual machine with such a kernel.
+
 **Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep` is marked as expected to fail. The way round is aligned buffers, and at most 256 pages in a call.

@@ -15,14 +15,16 @@ The revocation now waits on until each thread that was told of the inode has bee
 That did nothing once the lease had run out, or for a caller that the mount cannot see. So the mount no longer leaves the end of a timeout to the kernel. It drops the attributes itself when that is due, 0.4 s or more before the lease ends (`frontend/mount/expiry.go`).
 The kernel then discards a reply that is still on its way. And the reply that brings it an inode has no timeout, so that a drop always has something to act on.
 
+A mount that is frozen drops nothing. So files and open folders now get no timeout at all, unless they are immutable.
+
 ## What is left
-A mount that is frozen drops nothing. If a caller stalls for over a second at the same time, the attributes stay for up to 1 s from when it wakes, or until the mount runs again. After a suspend, which the kernel's timeouts do not count, they stay until the mount's next round, within 0.2 s.
+Other folders keep their timeouts, and a job can hold one by `O_PATH` or as its working folder. If that job and its mount both stall for over a second, the attributes stay for up to 1 s from when it wakes, or until the mount runs again. After a suspend, which the kernel's timeouts do not count, they stay until the mount's next round, within 0.2 s.
 A path is right at once, since each look-up renews the attributes.
 
-No fix is possible while there are timeouts: `fuse_update_get_attr` answers `fstat` from the inode whenever its time has not come, and runs no code of the mount's. Without them each step of a path costs a request, and [render night does not keep up](../names.md).
+No fix is possible while there are timeouts: `fuse_update_get_attr` answers `fstat` from the inode whenever its time has not come, and runs no code of the mount's. Without them each step of a path costs a request, and [render night does not keep up](../names.md). That figure is of timeouts on names. Render night was not run without those on attributes, for want of a large enough machine.
 
 ## Tests
-`TestACallerThatWakesLateKeepsNoOldAttributes` and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`. `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes` is expected to fail.
+`TestACallerThatWakesLateKeepsNoOldAttributes` and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`, and `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes` with its twin for an open folder. `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld` is expected to fail.
 
 ## Cost
-The first `stat` or `open` of a file on a mount takes one more request, and each timeout ends with a notification. Not measured.
+Each `stat`, `fstat` or `open` of a file takes one more request, and so does each step of a path through an open folder. The mount answers those from its own cache. Each timeout ends with a notification. This was reasoned, and not measured.

@@ -24,5 +24,10 @@ The kernel's NFS server opens by handle from its own threads. That branch has no
 The mount cannot see the call of a program outside its PID namespace, and that request is the same as one through a bind mount. Containers bind single files far more often than they
 use handles, which take `CAP_DAC_READ_SEARCH`, so such an open is allowed. An open with `O_PATH` sends no request at all. Its `fstat` shows no link, and a real open by the handle fails.
 
+## What failed
+From Linux 6.9 a mount can refuse all handles with `FUSE_NO_EXPORT_SUPPORT`. We set that for a mount with a PID namespace of its own, and `name_to_handle_at` then gave a clean EOPNOTSUPP.
+But the mount itself opens inodes by their handles, to give the kernel new owners and sizes. `TestOnlyThePresentOwnerCanChmod` then failed with EPERM for its unseen caller.
+That trades a rare wrong answer for a commoner one, and would also shut out a gateway in the mount's own container, so it was not kept.
+
 ## Tests
 `TestAReplacedFilesHandleIsStaleOnAnotherMountAtOnce`, with a twin that leaves the rule out, and `TestAHandleLastsUntilItsFilesLastNameIsRemoved`. `TestAReplacedFilesHandleIsStaleForAnUnseenCaller` is expected to fail.

@@ -14,9 +14,10 @@ To refuse the look-up itself would take the name from other jobs.
 
 A request about a folder may as well be for a step of the path, so it is refused only if the caller's kernel stack shows the last check of `access` or `chdir`. A folder that not everybody may search gets no timeout on such a mount, so that check always asks.
 The stack also shows overlayfs, which asks in the name of root and would copy a file up. The first fix had refused its `test -w`.
+An open folder now has [no timeout either](N26-a-late-caller-keeps-attributes.md), so a check through its descriptor asks too.
 
 ## What is left
-The kernel checks any other folder with no request if it is busy, or is named by `.` or a descriptor. So `test -w` and `test -r` can say yes there. Nor is there a look-up for a file's descriptor, a stack to read on a mount without root, or a call to read for an unseen caller.
+The kernel checks any other folder with no request if it is busy, or is named by `.` or an `O_PATH` descriptor. So `test -w` and `test -r` can say yes there. Nor is there a look-up for a file's descriptor, a stack to read on a mount without root, or a call to read for an unseen caller.
 Group 0 as a secondary group is not looked for, since that would cost every user a read of `/proc`.
 
 We built the rest for folders too: no timeout for any that 65534 may not write, which is nearly all. The marked test passed. But every user's `stat` of a file six folders deep took 461 to 559 µs where it takes 87 to 105, on three shared cores.
@@ -27,7 +28,7 @@ To mount without `default_permissions` would make the kernel ask. But it would t
 Try the open, or run the job as another user.
 
 ## Tests
-`TestAccessTellsASquashedRootTheTruthAboutAFile`, `TestAccessTellsASquashedRootTheTruthAboutAFolder` and `TestAnOverlayOfASquashingMountIsWritable`. `TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder` is expected to fail.
+`TestAccessTellsASquashedRootTheTruthAboutAFile`, `TestAccessTellsASquashedRootTheTruthAboutAFolder`, `TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder` and `TestAnOverlayOfASquashingMountIsWritable`. `TestAccessTellsASquashedRootTheTruthAboutAFolderThatIsOnlyHeld` is expected to fail.
 
 ## Cost
 On a squashing mount, each of root's look-ups and requests for attributes reads one file in `/proc`. A path takes one more request for each folder in it that not everybody may search.

@@ -1,6 +1,6 @@
 # U7: a walk through a folder's old name, during its rename, detaches the mounts below it
 
-Found by the design review, a model. **Not fixed: the kernel leaves no answer that is right for every call.**
+Found by the design review, a model. **Partly fixed, on Linux 7.3: the kernel leaves no answer that is right for every call.**
 
 ## How it shows
 Two jobs keep calling `stat` on a folder that has a tmpfs below it, and the folder is renamed. After another mount's rename the tmpfs was gone in 14 of 15 rounds, and after the mount's own in 1.
@@ -30,10 +30,20 @@ Once another mount has seen the new name, only the first is a right answer to th
 The second of those, with the caller's kernel stack to tell a check of an entry from a first look-up. The test passed: `stat` gave ENOENT, and the tmpfs stayed.
 But just after a rename had returned, an open with `O_PATH` still found the old name in 20 rounds of 20. Where the tmpfs was on the folder itself, `stat` found a file through the old name in 7 of 20. That trades a rare loss of a mount for a common wrong answer.
 
+## The fix for Linux 7.3
+That kernel keeps the mounts if the entry moves before the answer. So a look-up which finds that a name no longer stands for the kernel's folder now waits until the mount has moved it, for 3 s at most (`frontend/mount/submounts.go`).
+In the race above, 15 mounts of 15 were lost without the wait, and none of 30 with a prototype of it. We have not read that kernel's source, so why it keeps them is only observed.
+
+A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does, or if the caller is unseen. Nor does it unless the mount's own namespace has something mounted on the tree. The mount's own renames have not changed.
+
+**Cost.** A look-up of such a name reads the table of mounts, and on a tree with mounts it waits for the move. That was not timed.
+
 ## The way round
 Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
 
 ## Test
-`TestAWalkThroughAFoldersOldNameLeavesItsMounts`, which is expected to fail. It stages both orders of the walk's answer and the entry's move.
+`TestAWalkThroughAFoldersOldNameWaitsForItsMountsToMove`, with a twin that leaves the rule out.
+
+`TestAWalkThroughAFoldersOldNameLeavesItsMounts` has an unseen caller, and is expected to fail. It stages both orders of the walk's answer and the entry's move.
 At first it staged only the one in which the entry has moved, and so passed under Linux 7.3, where the unstaged race still lost 12 mounts of 15.
 The other order needs only `d_invalidate`, which NFS meets in the same way.

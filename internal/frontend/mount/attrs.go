@@ -63,7 +63,7 @@ func timeoutUnder(lease fsclient.Lease, deadline clock.Instant, limit time.Durat
 func (fs *fileSystem) grantAttr(n *node, lease fsclient.Lease, above []fsclient.Lease, deadline clock.Instant) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if deadline == 0 || deadline < n.attrHot || fs.isClosedToRoot(n) {
+	if deadline == 0 || deadline < n.attrHot || !n.mayHaveTimeout() || fs.isClosedToRoot(n) {
 		return 0
 	}
 	timeout, latest := attrTimeout, deadline.Add(expiryMargin)

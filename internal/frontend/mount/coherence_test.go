@@ -167,7 +167,7 @@ func TestPublishingByRename(t *testing.T) {
 
 // This also shows that the kernel does cache, which no other test would notice.
 func TestWithoutInvalidationTheKernelAnswersStale(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleDropAttr)
+	a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleDropAttr)
 	wantStale(t, func(try int) (bool, time.Duration) {
 		file, fresh := fmt.Sprint("file", try), fmt.Sprint("new", try)
 		b.wantAbsent(fresh)
@@ -283,9 +283,9 @@ func staleAfterFirstLookup(a, b folder) bool {
 }
 
 func TestAChangeOvertakesAFirstLookup(t *testing.T) {
-	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RulePromptLookup, mount.RuleUntimedFirst)), false)
+	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RuleUntimedAttrs, mount.RulePromptLookup, mount.RuleUntimedFirst)), false)
 }
 
 func TestWithoutRepeatingADropAFirstLookupSticks(t *testing.T) {
-	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RulePromptLookup, mount.RuleUntimedFirst, mount.RuleRepeatDrop)), true)
+	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RuleUntimedAttrs, mount.RulePromptLookup, mount.RuleUntimedFirst, mount.RuleRepeatDrop)), true)
 }

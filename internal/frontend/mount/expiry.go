@@ -16,6 +16,15 @@ var RuleExpireAttr = rule.Declare("attributes are dropped when their timeout is 
 // RuleUntimedFirst lets a drop always find the inode.
 var RuleUntimedFirst = rule.Declare("the reply that brings an inode gives it no timeout")
 
+// RuleUntimedAttrs is for a mount that stalls together with its caller, and so drops nothing. Tests of the other rules on timeouts
+// leave it out, so that a file stands for a folder.
+var RuleUntimedAttrs = rule.Declare("the attributes of files and of open folders get no timeout")
+
+// mayHaveTimeout is true only for a folder that is not open. Without those timeouts, each step of a path would cost another request.
+func (n *node) mayHaveTimeout() bool {
+	return n.isDir && !n.hasOpens.Load() || !RuleUntimedAttrs.Kept()
+}
+
 // expiryMargin is how long before its lease a timeout is due, which leaves time to drop it.
 const expiryMargin = 2 * watchEvery
 

@@ -30,7 +30,7 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	knownbug.Open(t, "U7", "scratch: no such file or directory")
 	needRoot(t)
-	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates)
+	renamer, walker := startMount(t), startBoxed(t, mount.RuleNoGates) // an unseen caller may hold a lock, so it cannot wait for the move
 	walk := func(f folder, name string) error { return unix.Stat(f.path(name), new(unix.Stat_t)) }
 	t.Run("before the move", func(t *testing.T) {
 		a, b := inNewFolder(t, renamer, walker)
@@ -151,16 +151,25 @@ func TestARemovalThatLosesTwoRacesIsNeverStale(t *testing.T) {
 	removeWhileExchanged(t, a, b)
 }
 
-// The kernel has the attributes, and asks nothing.
 func TestAccessTellsASquashedRootTheTruthAboutAnOpenFolder(t *testing.T) {
+	t.Parallel()
+	wantNoAccessToAHeldFolder(t, os.O_RDONLY, 3)
+}
+
+// The kernel has the attributes, and asks nothing.
+func TestAccessTellsASquashedRootTheTruthAboutAFolderThatIsOnlyHeld(t *testing.T) {
 	knownbug.Open(t, "S15", "<nil>, want permission denied")
+	wantNoAccessToAHeldFolder(t, unix.O_PATH, untilItShows/2)
+}
+
+func wantNoAccessToAHeldFolder(t *testing.T, flags, rounds int) {
 	needRoot(t)
 	first := startMount(t)
 	a, _ := inNewFolder(t, first, first)
 	a.mkdirs("shots")
 	farm := a.mountedAs(creds.Identity{Name: "farm", Role: creds.Client, SquashRoot: true})
-	inside := int(farm.open("shots", os.O_RDONLY).Fd())
-	for range untilItShows / 2 {
+	inside := int(farm.open("shots", flags).Fd())
+	for range rounds {
 		coolDown()
 		farm.stat("shots")
 		wantError(t, unix.Faccessat(inside, ".", unix.W_OK, 0), unix.EACCES)
@@ -178,8 +187,25 @@ func TestGetcwdFollowsAMoveWhileItsMountIsFrozen(t *testing.T) {
 	wantEqual(t, "the path", pathOf(t, inside), b.path("new"))
 }
 
-func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
+func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld(t *testing.T) {
 	knownbug.OnRequest(t, "N26")
+	wantFreshFolderAfterAFreeze(t, unix.O_PATH)
+}
+
+func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAnOpenFolder(t *testing.T) {
+	t.Parallel()
+	wantFreshFolderAfterAFreeze(t, os.O_RDONLY)
+}
+
+func wantFreshFolderAfterAFreeze(t *testing.T, flags int) {
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr))
+	a.mkdirs("frame")
+	b.open("frame", flags)
+	wantEqual(t, "the mode", frameModeAfterWaking(a, b, outsleepTheLease), 0o600)
+}
+
+func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
+	t.Parallel()
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)) // a frozen one drops nothing
 	wantEqual(t, "the mode", modeAfterWaking(a, b, true, outsleepTheLease), 0o600)
 }

@@ -78,6 +78,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
+	fs.holdForMove(r, at, found.Ino)
 	fs.noteFound(at, found.Ino)
 	slot := at.slot()
 	trail.absent.note(r, slot, found.Ino != 0)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -29,7 +30,8 @@ type folderRecord struct {
 
 // openFolder is a directory's part.
 type openFolder struct {
-	opens map[uint64]*ledger.Record[folderRecord] // guarded by names.mu
+	opens    map[uint64]*ledger.Record[folderRecord] // guarded by names.mu
+	hasOpens atomic.Bool
 
 	// These are guarded by node.mu.
 	ownersLease   fsclient.Lease
@@ -57,6 +59,7 @@ func (fs *fileSystem) opendir(r *request, dir *node) error {
 		fs.addOpen(dir, r.Unique, folderRecords.Add(fs.state.ledger, folderRecord{r.Unique, dir.id}))
 	}
 	fs.mu.Unlock()
+	_ = fs.conn.DropAttr(dir.id) // An open folder has no timeout. The caller holds it, so the kernel has it.
 	if err := fs.coverOwners(r.Context(), dir); err != nil {
 		fs.removeOpen(dir, r.Unique)
 		return err
@@ -77,6 +80,7 @@ func (fs *fileSystem) addOpen(dir *node, handle uint64, record *ledger.Record[fo
 		dir.opens = map[uint64]*ledger.Record[folderRecord]{}
 	}
 	dir.opens[handle], fs.openFolders[dir] = record, struct{}{}
+	dir.hasOpens.Store(true)
 }
 
 func (fs *fileSystem) removeOpen(dir *node, handle uint64) {
@@ -87,6 +91,7 @@ func (fs *fileSystem) removeOpen(dir *node, handle uint64) {
 	}
 	if delete(dir.opens, handle); len(dir.opens) == 0 {
 		dir.opens = nil
+		dir.hasOpens.Store(false)
 		delete(fs.openFolders, dir)
 	}
 }

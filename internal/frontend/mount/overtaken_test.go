@@ -141,13 +141,13 @@ func TestARenameIsNotLostToAMoveThereAndBack(t *testing.T) {
 
 // The caller wakes after its timeout should have ended, and starts it then.
 func TestACallerThatWakesLateKeepsNoOldAttributes(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates)
+	a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleNoGates)
 	wantEqual(t, "the mode", modeAfterWaking(a, b, false, outsleepTheTimeout), 0o600)
 }
 
 // As if the kernel had just let the file go. The change can wait only for as long as b's lease lasts, which may be too short.
 func TestAChangeWaitsForALateCallerThatBringsItsFile(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleUntimedFirst)
+	a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleNoGates, mount.RuleUntimedFirst)
 	for try := range 10 {
 		a, b := a.below(fmt.Sprint(try)), b.below(fmt.Sprint(try))
 		if a.mkdirs("."); modeAfterWaking(a, b, false, outsleepTheTimeout) == 0o600 {
@@ -163,7 +163,7 @@ func TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes(t *testing.T) {
 	t.Parallel()
 	for name, known := range map[string]bool{"of a new file": false, "of a known file": true} {
 		t.Run(name, func(t *testing.T) {
-			a, b := twoMounts(t, mount.RuleNoGates, mount.RuleDropAttr) // as if it were cut off
+			a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleNoGates, mount.RuleDropAttr) // as if it were cut off
 			wantEqual(t, "the mode", modeAfterWaking(a, b, known, outsleepTheLease), 0o600)
 		})
 	}
@@ -179,6 +179,11 @@ func modeAfterWaking(a, b folder, known bool, sleep func(changed <-chan struct{}
 	if a.write("frame", ""); known {
 		b.open("frame", unix.O_PATH)
 	}
+	return frameModeAfterWaking(a, b, sleep)
+}
+
+// frameModeAfterWaking is modeAfterWaking for an inode that has been made.
+func frameModeAfterWaking(a, b folder, sleep func(changed <-chan struct{})) uint32 {
 	coolDown()
 	var held int
 	wake := b.heldUp(mount.AtReply, "frame", func() (err error) {

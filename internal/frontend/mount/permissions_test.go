@@ -521,7 +521,7 @@ func keepsOldMode(a, b folder, try int) (stale bool, took time.Duration) {
 }
 
 func TestASuccessorShowsNoOldMode(t *testing.T) {
-	a, b := withKeeper(t)
+	a, b := withKeeper(t, mount.RuleUntimedAttrs)
 	for try := range 2 {
 		stale, _ := keepsOldMode(a, b, try)
 		wantEqual(t, "whether the mode was stale", stale, false)
@@ -529,7 +529,7 @@ func TestASuccessorShowsNoOldMode(t *testing.T) {
 }
 
 func TestWithoutAwaitingThePredecessorAModeIsStale(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleAwaitPredecessor)
+	a, b := withKeeper(t, mount.RuleUntimedAttrs, mount.RuleAwaitPredecessor)
 	wantStale(t, func(try int) (bool, time.Duration) { return keepsOldMode(a, b, try) })
 }
 

@@ -221,7 +221,7 @@ func staleAfterCrash(a, b folder, try int) (stale bool, took time.Duration) {
 }
 
 func TestASuccessorShowsNothingStale(t *testing.T) {
-	a, b := withKeeper(t)
+	a, b := withKeeper(t, mount.RuleUntimedAttrs)
 	for try := range 4 {
 		stale, _ := staleAfterCrash(a, b, try)
 		wantEqual(t, "whether a removed name was found", stale, false)
@@ -229,7 +229,7 @@ func TestASuccessorShowsNothingStale(t *testing.T) {
 }
 
 func TestWithoutAwaitingThePredecessorARemovedFileIsStale(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleAwaitPredecessor)
+	a, b := withKeeper(t, mount.RuleUntimedAttrs, mount.RuleAwaitPredecessor)
 	wantStaleWithin(t, 4, func(try int) (bool, time.Duration) { return staleAfterCrash(a, b, try) })
 }
 

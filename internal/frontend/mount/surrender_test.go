@@ -43,13 +43,15 @@ func makerFallsBehind(t *testing.T, a, b folder, name string) (behind bool, took
 }
 
 func TestAMountNeverFallsBehindItsOwnChange(t *testing.T) {
-	a, b := twoMounts(t)
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t, mount.RuleUntimedAttrs), startMount(t, mount.RuleUntimedAttrs))
 	if behind, _ := makerFallsBehind(t, a, b, "file"); behind {
 		t.Error("the mount that made a change showed the old mode after another had shown the new")
 	}
 }
 
 func TestWithoutLettingGoAMountFallsBehindItsOwnChange(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleLetGo)
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t, mount.RuleUntimedAttrs), startMount(t, mount.RuleUntimedAttrs, mount.RuleLetGo))
 	wantStale(t, func(try int) (bool, time.Duration) { return makerFallsBehind(t, a, b, fmt.Sprint("file", try)) })
 }

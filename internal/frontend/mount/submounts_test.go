@@ -1,0 +1,45 @@
+package mount_test
+
+import (
+	"cmp"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+)
+
+// walkBeforeTheMove lets a walk through a folder's old name go on while the move is still held up, for as long as wait takes. It
+// returns what became of the mount below the folder.
+func walkBeforeTheMove(t *testing.T, a, b folder, wait func(walked <-chan struct{})) error {
+	walk := func(name string) error { return unix.Stat(b.path(name), new(unix.Stat_t)) }
+	a.mkdirs("old/tmp")
+	b.mountBelow("old/tmp")
+	finishWalk := b.heldUp(mount.AtLookup, "old", func() error { return walk("old") })
+	finishMove := b.heldUp(mount.AtLookup, "new", func() error { return cmp.Or(a.rename("old", "new"), walk("new")) })
+	var outcome error
+	walked := make(chan struct{})
+	go func() { outcome = finishWalk(); close(walked) }()
+	wait(walked)
+	must(t, finishMove())
+	<-walked
+	wantError(t, outcome, unix.ENOENT)
+	_, err := os.Stat(b.path("new/tmp/scratch"))
+	return err
+}
+
+func TestAWalkThroughAFoldersOldNameWaitsForItsMountsToMove(t *testing.T) {
+	needRoot(t)
+	devtest.NeedLinux(t, 7, 3)
+	a, b := twoMounts(t, mount.RuleNoGates)
+	must(t, walkBeforeTheMove(t, a, b, func(<-chan struct{}) { time.Sleep(200 * time.Millisecond) }))
+}
+
+func TestWithoutWaitingForTheMoveAWalkDetachesMounts(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleMoveFirst)
+	wantError(t, walkBeforeTheMove(t, a, b, func(walked <-chan struct{}) { <-walked }), unix.ENOENT)
+}
