@@ -32,7 +32,7 @@ But just after a rename had returned, an open with `O_PATH` still found the old 
 
 ## The fix for Linux 7.3
 That kernel keeps the mounts if the entry moves before the answer. So a look-up which finds that a name no longer stands for the kernel's folder now waits until the mount has moved it, for 3 s at most (`frontend/mount/submounts.go`).
-In the race above, 15 mounts of 15 were lost without the wait, and none of 30 with a prototype of it. We have not read that kernel's source, so why it keeps them is only observed.
+In the race above, 15 mounts of 15 were lost without the wait, and none of 60 with it. We have not read that kernel's source, so why it keeps them is only observed.
 
 A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does, or if the caller is unseen. Nor does it unless the mount's own namespace has something mounted on the tree. The mount's own renames have not changed.
 
