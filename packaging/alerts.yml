@@ -8,7 +8,9 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Part of the tree is unavailable, or a node is not being scraped. Run shoal status." }
       - alert: ShoalNoNodes
-        expr: absent(shoal_node_healthy == 1)
+        expr: >-
+          group by (job) (last_over_time(shoal_node_healthy[1d])) unless on (job) shoal_node_healthy == 1
+          or on () absent(shoal_node_healthy == 1)
         for: 1m
         labels: { severity: page }
         annotations: { summary: "No node is healthy. Run shoal status with --bucket." }
@@ -58,7 +60,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Some requests to the bucket keep failing. shoal status gives the store's reason." }
       - alert: ShoalDamage
-        expr: increase(shoal_journal_damaged_total[1h]) + increase(shoal_cache_disk_errors_total[1h]) + increase(shoal_bucket_corrupt_total[1h]) > 0
+        # What a node finds as it starts is in its first sample, and shows as no increase.
+        expr: >-
+          increase(shoal_journal_damaged_total[1h]) + increase(shoal_cache_disk_errors_total[1h]) + increase(shoal_bucket_corrupt_total[1h]) > 0
+          or shoal_journal_damaged_total + shoal_cache_disk_errors_total + shoal_bucket_corrupt_total > 0
+          and on (job, instance) time() - process_start_time_seconds < 3600
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has met a bad checksum or a failing disk. Read its log." }
       - alert: ShoalQuotaNearlyFull
