@@ -12,12 +12,19 @@ const (
 	// clientsNotice is how long clients may take to hear of a node, and its reports to show that.
 	clientsNotice  = time.Second
 	clientsTimeout = 15 * time.Second
+	// greetingTimeout takes its place while the clients that have yet to greet the node keep coming.
+	greetingTimeout = time.Minute
 )
 
 // awaitsClients reports whether a node that is alive should stay Joining. One that a zone needs does not wait.
 func (p *plan) awaitsClients(n *node) bool {
 	age := p.age(n.Since)
-	return age < clientsTimeout && p.zoneHas(n, (*node).open) &&
+	timeout := clientsTimeout
+	if n.report.Greeting && n.report.Clients.Hellos < p.greeters() {
+		timeout = greetingTimeout
+	}
+	// A crowd can make a node miss a few polls, and its zone does not then need the joiner.
+	return age < timeout && p.zoneHas(n, func(o *node) bool { return !o.dead && o.State == config.Active }) &&
 		(n.report.Greeting || age < clientsNotice || 2*n.report.Clients.Hellos < p.greeters())
 }
 

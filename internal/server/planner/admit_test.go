@@ -94,3 +94,28 @@ func TestEachOfHundredsThatLeaveAtOnceLearnsOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinerWaitsForACrowdThatIsStillGettingThrough(t *testing.T) {
+	const crowd, eachSecond = 4000, 100
+	m := newModel(t, 12)
+	m.grow(0, 3)
+	m.settle(10 * time.Second)
+	m.boot(3, 3, false)
+	began, joiner, elder := m.now, m.c.NodeByName(nodeName(3)).Boot, m.c.NodeByName(nodeName(0)).Boot
+	for ; m.c.NodeByBoot(joiner).State != config.Active && m.now-began < time.Hour; m.now += step {
+		view := m.view()
+		for _, report := range view.Alive {
+			report.Clients = planner.Clients{Connected: crowd, Hellos: uint32(eachSecond * (m.now - began).Seconds())}
+			report.Greeting = report.Clients.Hellos < crowd
+		}
+		if m.now-began == 3*time.Second { // The zone's other node misses a few polls.
+			view.Alive = slices.DeleteFunc(view.Alive, func(r *planner.Report) bool { return r.Boot == elder })
+		}
+		if next := planner.Plan(m.c, view); next != nil {
+			m.publish(next)
+		}
+	}
+	if waited := m.now - began; waited.Truncate(time.Second) != crowd/eachSecond*time.Second {
+		t.Errorf("it waited for %v", waited)
+	}
+}
