@@ -18,7 +18,7 @@ They wake the successor and acknowledge a write. The owner's side has the bucket
 To be safe, that side would always have to hear from one of the two, so an owner that outlives both would stall again.
 
 ## The design
-**The successor's epoch is the one that records that its predecessor has started.** The first plan had epochs come in pairs, which would have changed every place that counts them. This way it is an ordinary epoch that the shard does not otherwise use.
+**The successor's epoch is the one that records that its predecessor has started.** The first plan had epochs come in pairs, which would have changed every place that counts them. This way it is an ordinary epoch that the shard does not otherwise use. [A handoff cannot wait for that](bugs/V3-moved-shards-without-failover.md).
 
 **Its replicas are the two that are not the owner's.** Either one can then vouch for it alone.
 
@@ -73,4 +73,4 @@ Pulses rest for 14 s after throttling, so an outage could pass unseen for 18 s. 
 - **The same for up to 18 s after throttling, on an idle node, if the store then refuses only PUTs.** Its probes still pass.
 - **A second failure in the same outage.** A successor has two replicas and no successor of its own. A node that restarts cannot join without the bucket.
 - **An owner that has consented cannot vouch alone,** until 3 s after the bucket is back.
-- **Mounts of 0.3.0** do not hear of woken successors, and wait as before.
+- **Mounts of 0.3.0** do not hear of woken successors, and wait as before. [They keep their locks](bugs/V11-a-woken-successor-breaks-old-locks.md).

@@ -70,3 +70,5 @@ Under the final rule the same seed passed its hour on commit `4f45fb6`. In its l
 Sixty node processes shared five busy cores, under 32 writers, their readers on a second mount, and 4 readers of textures. During the growth an old owner was paused for 20 s, and two joiners reached no other node. One node crashed in the drain.
 No call failed or gave a wrong answer, a new mount read back every kept file, and `fsck` passed. The longest call took 3.9 s while growing, and 1.3 s while shrinking.
 The same run on commit `010726b`, on 20 shared cores, passed too, with 3.0 s and 2.8 s.
+
+[The leads on stalls and failover](leads-stalls.md) have a page of their own.

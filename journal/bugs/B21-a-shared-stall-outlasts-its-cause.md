@@ -1,4 +1,4 @@
-# After a stall of large requests that all nodes share, flushes resume late (open)
+# After a stall of large requests that all nodes share, flushes resume late
 
 **Found by** a developer, a model, while it fixed [E16](E16-large-puts-that-stall.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** A request that times out while one byte passes may be on a thin link behind a proxy that buffers it. So each try gets twice the time, up to 20 minutes, and its hedges are sent at doubling intervals. After a long stall the next may be minutes away.
 
-**Fix.** None was built. More hedges would share a thin link among copies of one pack, and none would arrive. E16's probe could tell the waiting request that its size passes again, but it runs only every 20 s.
+**Fix.** When E16's probe stores and reads back a size, each request up to that size which was overdue before the probe set out is started afresh. While the witness stalls too, the probe is repeated after 1 s in place of 20.
+More hedges were no cure, since they would share a thin link among copies of one pack.
 
-**Test.** `simulation.TestAFlushEndsSoonAfterEveryProxyAnswersLargePutsAgain` is expected to fail.
+**Cost.** In such a stall, each node makes a few small requests every 5 s or so. This was reasoned, and not measured.
+
+**Test.** `simulation.TestAFlushEndsSoonAfterEveryProxyAnswersLargePutsAgain`.

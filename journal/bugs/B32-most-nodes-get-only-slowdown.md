@@ -1,8 +1,8 @@
 # B32: cold reads hang while most nodes get only SlowDown
 
-Found by a developer, a model, who followed [B30](B30-spot-nodes-without-the-bucket.md)'s last lead in virtual time. **It is open.**
+Found by a developer, a model, who followed [B30](B30-spot-nodes-without-the-bucket.md)'s last lead in virtual time.
 
-## How it shows
+## How it showed
 
 Some of twelve nodes, none of them a spot node, got SlowDown to every request, while the store served the rest. A client then read 60 cold files at once. Each row is from three runs.
 
@@ -17,16 +17,18 @@ Some of twelve nodes, none of them a spot node, got SlowDown to every request, w
 The planner relieves at most a third of the nodes, so that a fault of its own judgement cannot take the cluster away. A node that cannot reach the bucket at all is taken for down, beyond that limit, but SlowDown counts as having reached it.
 So the others keep their shards, whose cold metadata they cannot load. Each round of a read also asks the same three holders of a chunk, which may all be refused.
 
-## What might fix it
+## Fix
 
-Neither was built.
+A node whose pulses and reads of the configuration all get SlowDown counts as having no bucket, but only while nodes in two zones have had no SlowDown for six pulses.
+Without that condition, one tight limit for the whole bucket would have unlucky nodes taken for down, and each takeover needs more PUTs.
+Our first try failed one run of two, in which every watcher was refused and so had nothing to compare with. Such a watcher now plans only if no other node can.
 
-| Option | The difficulty |
-| --- | --- |
-| A read's later rounds ask other nodes | It mends only the bytes, and not the metadata. When the bucket is slow for everybody, it multiplies the fetches. |
-| Lasting SlowDown counts as having no bucket | Under one tight limit for the whole bucket, unlucky nodes would be taken for down, and each takeover needs more PUTs. |
+Letting a read's later rounds ask other nodes was not built. It would mend only the bytes, and not the metadata.
+
+## Cost
+
+The shards gather on the nodes that the store serves, however few. Cold reads still wait until the verdict, and took from 14 to 35 s in 48 runs of the two tests.
 
 ## Tests
 
-`simulation.TestColdReadsEndWhileMostOfTheNodesGetOnlySlowDown` is expected to fail. It also checks that the reads end once those nodes are drained.
-`TestColdReadsEndWhileAThirdOfTheNodesGetOnlySlowDown` refuses four nodes of twelve, and runs on request. It passed 12 runs of 12, and then failed one of 25 for a reviewer, a model.
+`simulation.TestColdReadsEndWhileMostOfTheNodesGetOnlySlowDown` and `TestColdReadsEndWhileAThirdOfTheNodesGetOnlySlowDown`.

@@ -8,6 +8,8 @@
 
 **Fix, for routes of over 1 s.** The nodes' pulses are [compared](E10-one-nodes-proxy-stops-all-frames.md).
 
-**What is left.** A route that adds under 1 s, and the lossy link. Such a node costs time, and no answer is wrong. The floor is high on purpose: a node's own flushes fill its link and delay its pulses, and a wrong verdict would move shards just when the bucket has least to spare.
+**Fix, for milder routes.** `shoal status` names a node whose quickest pulse takes 250 ms, and twice the typical node's slowest. That moves no shard, so a false name costs only a look.
 
-**Test.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`, which is marked as expected to fail. The simulated network has no loss short of a cut, so the lossy link has no test.
+**What is left.** The lossy link. Such a node costs time, and no answer is wrong. The planner's floor is high on purpose: a node's own flushes fill its link and delay its pulses, and a wrong verdict would move shards just when the bucket has least to spare.
+
+**Test.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`. The simulated network has no loss short of a cut, so the lossy link has no test.

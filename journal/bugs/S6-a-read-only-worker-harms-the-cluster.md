@@ -12,4 +12,6 @@
 
 **Cost.** A node's running calls may hold 512 MiB more. One more code in the protocol.
 
-**Left.** A program that misuses a read-only credential can still shut out other read-only clients: `shard.TestAReadOnlyCredentialCannotHoldUpAnother` is expected to fail, and its call waited for all of its 30 s. A share for each source address would close that, but would also cap a machine with many mounts, or a whole farm behind one gateway.
+**Other hosts.** The last eighth of the readers' budget is kept for hosts that hold under 4 MiB, so one host shuts out no other (`shard.TestAReadOnlyCredentialCannotHoldUpAnotherHost`). That caps nobody while there is room, and costs two atomic additions in each read-only call.
+
+**Left.** A program that misuses a read-only credential can still shut out the read-only clients that share its address: `shard.TestAReadOnlyCredentialCannotHoldUpAnother` is expected to fail. Nothing that a caller cannot choose tells those apart.

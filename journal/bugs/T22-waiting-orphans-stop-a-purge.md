@@ -1,6 +1,6 @@
 # T22: removed files that wait for another shard stop a purge
 
-**Open.** The fix of [O63](O63-a-saved-file-loses-both-versions.md) widened it from files that a rename has replaced to all removed ones. That fix stays, since O63 lost data and this costs only room.
+The fix of [O63](O63-a-saved-file-loses-both-versions.md) widened it from files that a rename has replaced to all removed ones. That fix stays, since O63 lost data and this costs only room.
 
 **Found by** the tester of the last fixes, a model.
 
@@ -8,8 +8,10 @@
 
 **Cause,** from reading the code. `purgeThrough` gives up once it has passed over 4,096 orphans, and each purge starts at the head of the queue.
 
-**Fix.** None was tried. A purge could go on from where the last one gave up.
+**Fix.** A purge goes on from where the last one gave up, and the one after it starts at the head again. One that starts midway forgets nothing of who keeps files, since the orphans before it still need that.
+
+**Cost.** One key in memory for each shard.
 
 The same tester measured O63's cost with no fault, once: 400 files that were moved between shards and then removed took 95 PUTs in place of 31, and left the bucket 15 s later.
 
-**Test.** `shard.TestFilesThatWaitForAThrottledShardKeepNoOtherFromBeingPurged`, which runs on request.
+**Test.** `shard.TestFilesThatWaitForAThrottledShardKeepNoOtherFromBeingPurged`. It first went by the bucket's size, which the metadata of 5,300 files passes by itself. It now looks for the frame's bytes.

@@ -2,6 +2,9 @@ package level
 
 // These are all the gates of the Current level.
 var (
+	// HandoffSuccessors gives a handoff its dormant successor before it has started, so that a shard may have two.
+	HandoffSuccessors = Gate{Current, "failover in an outage that begins in a resize"}
+
 	// Fingerprints lets an imported file's inode hold the fingerprint of its original.
 	Fingerprints = Gate{Current, "fingerprints of imported files"}
 

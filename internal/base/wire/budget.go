@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"net"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 )
@@ -53,12 +56,27 @@ var budgets = [classes]struct {
 	nodeClass:   {connection: 256 << 20, method: 512 << 20, server: 2 << 30},
 }
 
+// The last eighth of the readers' budgets is kept for the hosts that hold up to modestHost. One host then shuts out no
+// other, however many connections it opens.
+const modestHost = 4 << 20
+
+// hostHoldings counts what readers hold, by a hash of their hosts' addresses.
+type hostHoldings [4096]atomic.Int64
+
+func (h *hostHoldings) of(addr net.Addr) *atomic.Int64 {
+	host, _, _ := net.SplitHostPort(addr.String()) // Addresses that have no port share a count.
+	return &h[xxh3.HashString(host)%uint64(len(h))]
+}
+
 // charge takes cost from the budgets, if they all have it. mu is held.
 func (c *serverConn) charge(s *service, cost int64) bool {
 	class := classOf(c.from.Role)
 	budget, held := budgets[class], c.held[s.id]
 	if held > 0 {
 		budget.method -= budget.method / 4 // the rest is kept for connections that have no such call running
+	}
+	if class == readerClass && c.heldByHost.Load() > modestHost {
+		budget.method, budget.server = min(budget.method, budgets[class].method/8*7), budget.server/8*7
 	}
 	if held+cost > budget.connection || !take(&s.held[class], cost, budget.method) {
 		return false
@@ -67,14 +85,18 @@ func (c *serverConn) charge(s *service, cost int64) bool {
 		s.held[class].Add(-cost)
 		return false
 	}
-	c.held[s.id] += cost
+	if c.held[s.id] += cost; class == readerClass {
+		c.heldByHost.Add(cost)
+	}
 	return true
 }
 
 // refund undoes charge. mu is held.
 func (c *serverConn) refund(s *service, cost int64) {
 	class := classOf(c.from.Role)
-	c.held[s.id] -= cost
+	if c.held[s.id] -= cost; class == readerClass {
+		c.heldByHost.Add(-cost)
+	}
 	s.held[class].Add(-cost)
 	c.server.held[class].Add(-cost)
 	c.server.waiting.wake()

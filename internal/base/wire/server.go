@@ -75,6 +75,7 @@ type Server struct {
 	greeted, bytes atomic.Uint64
 	floor          atomic.Uint32 // a level.Level, set under mu; see SetLevel
 	flow           flowMeter
+	heldByHost     hostHoldings
 	complain       rate.Sometimes
 	tunnels        Network    // nil unless they are allowed
 	isIn           Membership // nil unless the server confines

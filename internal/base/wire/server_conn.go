@@ -29,6 +29,8 @@ type serverConn struct {
 	onward   net.Conn        // if the connection is a tunnel
 	ctx      context.Context // leads a handler's context to the connection
 
+	heldByHost *atomic.Int64 // in the server's hostHoldings
+
 	deadline atomic.Int64                  // the clock.Instant until which the calls are wanted
 	renewed  atomic.Pointer[chan struct{}] // closed by the next deadline that has not passed; nil unless somebody waits
 
@@ -57,7 +59,7 @@ type serverCall struct {
 
 func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c := &serverConn{server: s, calls: make(map[callID]*serverCall), held: make(map[MethodID]int64)}
-	c.socket = newSocket(conn)
+	c.socket, c.heldByHost = newSocket(conn), s.heldByHost.of(conn.RemoteAddr())
 	c.socket.beforeWait, c.socket.reassure = c.sendPosted, c.reassure
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.workers, c.timeout, c.flow = &s.goroutines, &s.workers, serverTimeout, &s.flow

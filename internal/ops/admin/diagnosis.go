@@ -67,6 +67,8 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s came back with another disk, and %d segments have a copy on its old volume %v: if shards go on "+
 				"waiting for it, bring that disk back, or run `shoal node lost %s`", n.Former, needed, n.Volume, n.Name)
 		case n.Former != "", n.Spot && !s.nodes[i].Answered: // Spot nodes are expected to vanish.
+		case n.CutOff && s.nodes[i].Reply.Report.OnlyThrottled > 0:
+			say("node %s runs, but is out of service because it gets only SlowDown from the bucket, and others none: check its proxy and its keys", n.Name)
 		case n.CutOff && s.nodes[i].Reply.Report.WithoutBucket > 0:
 			say("node %s runs, but is out of service because it cannot reach the bucket, as others can: %s", n.Name, s.nodes[i].Reply.BucketTrouble)
 		case n.Fault != config.Sound && n.State != config.Down:
@@ -97,7 +99,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s is still in service, but %s", n.Name, config.NoBucket.Explain())
 		}
 	}
-	problems = slices.Concat(problems, s.failingRequests(), s.throttling(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
+	problems = slices.Concat(problems, s.failingRequests(), s.throttling(), s.slowRoutes(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog())
 	if releases := s.releases(); len(releases) > 1 {
 		say("the nodes run different releases (%s): finish the upgrade by restarting the older ones", strings.Join(releases, ", "))
 	}

@@ -49,7 +49,7 @@ type Segment struct {
 	// Spoilt is set once a takeover has found that damage, or old disks, may have cost the segment a committed record.
 	// It counts until the segment is closed.
 	Spoilt bool
-	// Successor is zero unless the segment has Started, and is not Closed.
+	// Successor is zero unless the segment has Started or is a Handoff, and is not Closed.
 	Successor Successor
 }
 

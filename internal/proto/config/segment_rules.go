@@ -84,7 +84,7 @@ func (c *Config) declare(shard ident.Shard, segment Segment, volumes []ident.Vol
 		segment.Replicas = append(segment.Replicas, Replica{Volume: volume, Boot: node.Boot, Zone: node.Zone})
 	}
 	if s.IsDormant(c.Epoch) { // Nobody has seen it yet, and two segments cannot share an epoch.
-		s.Succeeded().Successor = Successor{}
+		s.Predecessor(c.Epoch).Successor = Successor{}
 	}
 	segment.Epoch = c.Epoch
 	s.Segments = append(s.Segments, segment)

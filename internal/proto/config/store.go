@@ -159,14 +159,15 @@ func (c *Config) Draft() *Config {
 // Commit stores next, a Draft of base, unless base is no longer current. It returns the latest configuration that it
 // has seen, which may be later than next, and does so with ErrSuperseded and ErrOutrun too.
 func (s *Store) Commit(ctx context.Context, base Stored, next *Config) (Stored, error) {
-	if next.Epoch != base.Epoch+1 || len(next.Shards) != len(base.Shards) {
+	epochs := int(next.Epoch - base.Epoch) // There are two after DeclareSuccessorsOfHandoffs.
+	if epochs < 1 || epochs > 2 || len(next.Shards) != len(base.Shards) {
 		panic(fmt.Sprintf("config: epoch %d is no draft of epoch %d", next.Epoch, base.Epoch))
 	}
 	if next.Level < base.Level || next.Offered < base.Offered {
 		panic(fmt.Sprintf("config: epoch %d would lower the level from %v", next.Epoch, base.Level))
 	}
-	recent := base.Writes[len(base.Writes)+1-writesKept.Cap(len(base.Writes)+1):]
-	next.Writes = append(slices.Clone(recent), ident.Mint[WriteID](s.random))
+	writes := slices.Concat(base.Writes, slices.Repeat([]WriteID{ident.Mint[WriteID](s.random)}, epochs))
+	next.Writes = writes[len(writes)-writesKept.Cap(len(writes)):]
 	var before, after []byte
 	for i := range next.Shards {
 		// Comparing encodings cannot overlook a field. Encoding a Shard cannot fail.
@@ -219,7 +220,7 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 			return Stored{Config: next, ETag: etag}, nil
 		}
 		// Under one limit for the whole bucket, each sender's share of the PUTs is its share of the tries.
-		if errors.Is(putErr, bucket.ErrThrottled) && try < urgentTries && next.declaresTakeover() && clock.Sleep(ctx, urgentPause) == nil {
+		if errors.Is(putErr, bucket.ErrThrottled) && try < urgentTries && next.declaresTakeover(base) && clock.Sleep(ctx, urgentPause) == nil {
 			continue
 		}
 		seen, err := s.Load(ctx)
@@ -235,7 +236,7 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 			return seen, ErrSuperseded
 		case seen.Epoch < base:
 			return Stored{}, fmt.Errorf("%w: it has epoch %d, after epoch %d", ErrRolledBack, seen.Epoch, base)
-		case seen.Writes[len(seen.Writes)-1] == next.Writes[len(next.Writes)-2]:
+		case next.follows(seen.Config):
 			only = bucket.IfMatch(seen.ETag) // a copy of the same object may have another ETag
 		}
 		if err := s.pause(ctx, try, putErr); err != nil {
@@ -245,16 +246,16 @@ func (s *Store) write(ctx context.Context, base ident.Epoch, next *Config, only 
 }
 
 // declaresTakeover reports whether some shard has no owner until this epoch is stored.
-func (c *Config) declaresTakeover() bool {
-	_, takeovers := c.Declared()
+func (c *Config) declaresTakeover(base ident.Epoch) bool {
+	_, takeovers := c.DeclaredAfter(base)
 	return takeovers > 0
 }
 
-// Declared counts the segments that begin in this epoch.
-func (c *Config) Declared() (handoffs, takeovers int) {
+// DeclaredAfter counts the shards whose newest segments begin after an epoch.
+func (c *Config) DeclaredAfter(epoch ident.Epoch) (handoffs, takeovers int) {
 	for i := range c.Shards {
 		switch newest := c.Shards[i].Newest(); {
-		case newest == nil || newest.Epoch != c.Epoch:
+		case newest == nil || newest.Epoch <= epoch:
 		case newest.Handoff:
 			handoffs++
 		default:

@@ -26,13 +26,13 @@ func justStarted(t *testing.T, at level.Level) *config.Config {
 
 func TestASuccessorWaitsForTheLevel(t *testing.T) {
 	c := justStarted(t, 0)
-	if dormant := c.Shards[0].Dormant(); dormant != nil {
+	if dormant := c.Shards[0].Dormant(c.Epoch); dormant != nil {
 		t.Fatalf("the previous level has the successor %+v", dormant)
 	}
 	c = c.Draft()
 	c.Level = level.Current
-	if !c.ApplyShardReport(config.ShardReport{Epoch: 1}) || !c.Shards[0].IsDormant(3) || c.Shards[0].Dormant().Replica(1) != nil {
-		t.Errorf("after finalizing, the successor is %+v", c.Shards[0].Dormant())
+	if !c.ApplyShardReport(config.ShardReport{Epoch: 1}) || !c.Shards[0].IsDormant(3) || c.Shards[0].Dormant(3).Replica(1) != nil {
+		t.Errorf("after finalizing, the successor is %+v", c.Shards[0].Dormant(3))
 	}
 	if c = c.Draft(); c.ApplyShardReport(config.ShardReport{Epoch: 1}) {
 		t.Error("a repeated report has changed the configuration")
@@ -41,7 +41,7 @@ func TestASuccessorWaitsForTheLevel(t *testing.T) {
 
 func TestASuccessorSharesItsEpochWithNoOtherSegment(t *testing.T) {
 	c := justStarted(t, level.Current)
-	if err := c.DeclareHandoff(0, 2, threeVolumes); err != nil || c.Shards[0].Succeeded() != nil {
+	if err := c.DeclareHandoff(0, 2, threeVolumes); err != nil || c.Shards[0].Predecessor(c.Epoch) != nil {
 		t.Errorf("the handoff has given %v, and the segments %+v", err, c.Shards[0].Segments)
 	}
 }
@@ -60,7 +60,7 @@ func TestAWokenSuccessorIsListedInItsPlaceAndRestartsAStop(t *testing.T) {
 			open = append(open, segment.Epoch)
 		}
 	}
-	if !slices.Equal(open, []ident.Epoch{2, 3}) || c.Shards[0].Dormant() != nil || c.Run != config.Settling {
+	if !slices.Equal(open, []ident.Epoch{2, 3}) || c.Shards[0].Dormant(2) != nil || c.Run != config.Settling {
 		t.Errorf("the cluster is %v, with the segments %+v", c.Run, c.Shards[0].Segments)
 	}
 }

@@ -89,6 +89,8 @@ type PollRequest struct {
 	Missing []ident.Boot
 	// Ended lists those whose machines refuse connections. They no longer count as seniors of the watcher.
 	Ended []ident.Boot
+	// Throttled is set while the caller gets only SlowDown. It plans only if no other can.
+	Throttled bool
 }
 
 // PollReply is a node's answer to a watcher.

@@ -26,7 +26,7 @@ func (s *Service) probed() []*peer {
 	defer s.mu.Unlock()
 	s.beats++
 	s.doubted = slices.DeleteFunc(s.doubted, func(p *peer) bool { return p.missedBeats.Load() == 0 || p.ctx.Err() != nil })
-	probed := slices.Clone(s.doubted)
+	probed := slices.Concat(s.doubted, s.consentingOwners())
 	for i, node := range v.neighbours {
 		if (s.beats+uint64(i))%idleBeats == 0 {
 			probed = append(probed, s.peer(node.Volume))

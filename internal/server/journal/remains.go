@@ -87,6 +87,7 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 			return nil, err
 		}
 		next, started, _ := continuation(&segment, heard)
+		consented = consented && dormant
 		switch {
 		case segment.Closed:
 			closed = append(closed, config.Link{Epoch: segment.Epoch, End: segment.End})

@@ -64,10 +64,7 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 	var added []*replica
 	writing, inherited := map[ident.Boot]bool{}, false
 	for shard := range c.Shards {
-		segments := c.Shards[shard].Segments
-		if before := c.Shards[shard].Succeeded(); before != nil && before.Replica(s.volume.ID()) != nil {
-			segments = c.Shards[shard].WithDormant()
-		}
+		segments := c.Shards[shard].WithSuccessorsOf(func(before *config.Segment) bool { return before.Replica(s.volume.ID()) != nil })
 		for i := range segments {
 			segment := &segments[i]
 			declared := segment.Replica(s.volume.ID())

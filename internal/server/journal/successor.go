@@ -59,6 +59,7 @@ func (l *Log) stepTowards(goal consent) (arrived bool) {
 	switch {
 	case l.err != nil || l.stopping || l.latest == nil || l.latest.Consent == goal:
 		return true
+	case l.committedMark == 0: // A second mark tells a takeover that the start record is committed.
 	case !RuleConsentInTwoSteps.Kept() || l.latest.Consent == changing && l.committedMark == l.latest.Number:
 		l.markConsent(goal)
 	case l.latest.Consent != changing:
@@ -115,18 +116,17 @@ func latestConsent(heard []sealReport) consent {
 	return latest.Consent
 }
 
-// segmentsInDoubt returns a shard's segments, and among them the dormant one unless the answers show that it never woke.
+// segmentsInDoubt returns a shard's segments, and among them each dormant one unless the answers show that it never woke.
 func segmentsInDoubt(shard *config.Shard, answers map[replicaID]sealReport) []config.Segment {
-	if before := shard.Succeeded(); before != nil && consentIn(before, answers) != withheld && RuleSealTheSuccessor.Kept() {
-		return shard.WithDormant()
-	}
-	return shard.Segments
+	return shard.WithSuccessorsOf(func(before *config.Segment) bool {
+		return consentIn(before, answers) != withheld && RuleSealTheSuccessor.Kept()
+	})
 }
 
 // checkConsent fails if a segment is a successor, and the final answers to its seals do not let it start.
 func checkConsent(c *config.Config, id config.SegmentID, answers map[replicaID]sealReport) error {
-	before := c.Shards[id.Shard].Succeeded()
-	if before == nil || before.Successor.Epoch != id.Epoch || consentIn(before, answers) == given || !RuleWakeOnlyWithConsent.Kept() {
+	before := c.Shards[id.Shard].Predecessor(id.Epoch)
+	if before == nil || consentIn(before, answers) == given || !RuleWakeOnlyWithConsent.Kept() {
 		return nil
 	}
 	return wire.Errorf(wire.NotOwner, "the owner of shard %d at epoch %d has not consented to a takeover without the bucket", id.Shard, before.Epoch)
@@ -135,7 +135,7 @@ func checkConsent(c *config.Config, id config.SegmentID, answers map[replicaID]s
 // Segment is that of the configuration, but also finds a dormant one.
 func (v *view) Segment(id config.SegmentID) *config.Segment {
 	if int(id.Shard) < len(v.Shards) && v.Shards[id.Shard].IsDormant(id.Epoch) {
-		return v.Shards[id.Shard].Dormant()
+		return v.Shards[id.Shard].Dormant(id.Epoch)
 	}
 	return v.Config.Segment(id)
 }
@@ -204,7 +204,8 @@ func (s *Service) handleForsaken(_ context.Context, _ creds.Identity, req *segme
 	return &segmentList{Segments: s.forsakenHere(req.Segments)}, nil, nil
 }
 
-// forsakenHere returns those dormant segments which this volume could take, and whose shards' owners have gone silent here.
+// forsakenHere returns those dormant segments which this volume could take, and whose shards' owners have gone silent
+// or deaf here.
 func (s *Service) forsakenHere(dormant []config.SegmentID) (forsaken []config.SegmentID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -213,10 +214,41 @@ func (s *Service) forsakenHere(dormant []config.SegmentID) (forsaken []config.Se
 		if r := s.replicas[id]; r == nil || !r.dormant || r.sealed || s.restarted(r) {
 			continue
 		}
-		before := s.replicas[config.SegmentID{Shard: id.Shard, Epoch: v.Shards[id.Shard].Succeeded().Epoch}]
-		if heard := before.promise.Add(-clock.LeaseTerm); now.Sub(heard) >= forsakenAfter {
+		before := s.replicas[config.SegmentID{Shard: id.Shard, Epoch: v.Shards[id.Shard].Predecessor(id.Epoch).Epoch}]
+		if heard := before.promise.Add(-clock.LeaseTerm); now.Sub(heard) >= forsakenAfter || s.isDeaf(before.segment) {
 			forsaken = append(forsaken, id)
 		}
 	}
 	return forsaken
+}
+
+// isDeaf reports whether a segment's owner leaves this node's heartbeats unanswered. Behind a firewall that lets only its own
+// connections through, it keeps its lease though nobody can call it. The caller holds mu.
+func (s *Service) isDeaf(segment *config.Segment) bool {
+	p := s.ownerOf(segment)
+	return p != nil && time.Duration(p.missedBeats.Load()-1)*heartbeatInterval >= forsakenAfter
+}
+
+// consentingOwners returns the peers whose successors could wake on this volume. The caller holds mu.
+func (s *Service) consentingOwners() (owners []*peer) {
+	for _, r := range s.replicas {
+		if r.consentedIn == 0 || r.segment.Successor.Epoch == 0 {
+			continue
+		}
+		if p := s.ownerOf(r.segment); p != nil && !slices.Contains(owners, p) {
+			owners = append(owners, p)
+		}
+	}
+	slices.SortFunc(owners, func(a, b *peer) int { return cmp.Compare(a.volume, b.volume) })
+	return owners
+}
+
+// ownerOf returns nil unless the segment's owner has one of its replicas. The caller holds mu.
+func (s *Service) ownerOf(segment *config.Segment) *peer {
+	for _, r := range segment.Replicas {
+		if r.Boot == segment.Owner && s.view.Load().nodes[r.Volume] != nil {
+			return s.peer(r.Volume)
+		}
+	}
+	return nil
 }

@@ -21,7 +21,7 @@ func steer(l *Log, give bool) {
 }
 
 func (w *world) dormant() config.SegmentID {
-	return config.SegmentID{Epoch: w.config.Shards[0].Dormant().Epoch}
+	return config.SegmentID{Epoch: w.config.Shards[0].Segments[0].Successor.Epoch}
 }
 
 // wake returns nil if the successor does not start.

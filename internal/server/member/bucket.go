@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
+	"github.com/shoal-fs/shoal/internal/server/probe"
 )
 
 const (
@@ -40,6 +42,7 @@ type bucketLink struct {
 	awaitedSince              clock.Instant // by writeLoop
 	readingSince              clock.Instant // by readLoop
 	writeFailedAt             clock.Instant
+	throttledSince            clock.Instant // with no answer since
 }
 
 // note takes the outcome of a request, of which failure is nil if it brought a configuration.
@@ -51,12 +54,12 @@ func (l *bucketLink) note(began, now clock.Instant, failure error) {
 		if l.failingSince != 0 {
 			l.regainedAt = now
 		}
-		l.trouble, l.failingSince, l.answeredAt = "", 0, now
+		l.trouble, l.failingSince, l.throttledSince, l.answeredAt = "", 0, 0, now
 		return
 	}
 	l.trouble = failure.Error()
 	if errors.Is(failure, bucket.ErrThrottled) {
-		l.failingSince = 0
+		l.failingSince, l.throttledSince = 0, cmp.Or(l.throttledSince, max(began, l.answeredAt))
 	} else if l.failingSince == 0 {
 		l.failingSince = max(began, l.answeredAt)
 	}
@@ -67,6 +70,9 @@ func (l *bucketLink) describe(report *planner.Report, now clock.Instant) {
 		report.WithoutBucket = now.Sub(l.failingSince)
 	} else {
 		report.WithoutBucket = l.overdue(now)
+	}
+	if l.throttledSince != 0 && report.Probes.QuickestPulse.Duration() >= probe.PulseTimeout {
+		report.OnlyThrottled = now.Sub(l.throttledSince)
 	}
 	report.RegainedBucket = l.regainedAt != 0 && now.Sub(l.regainedAt) < planner.BucketTimeout
 }

@@ -297,15 +297,9 @@ func (r *rig) since(t time.Time) []epochAt {
 // declared counts the segments that the epochs declare.
 func declared(epochs []epochAt) (handoffs, takeovers int) {
 	for _, e := range epochs {
-		for i := range e.Shards {
-			switch newest := e.Shards[i].Newest(); {
-			case newest == nil || newest.Epoch != e.Epoch:
-			case newest.Handoff:
-				handoffs++
-			default:
-				takeovers++
-			}
-		}
+		own := len(e.Writes) - slices.Index(e.Writes, e.Writes[len(e.Writes)-1]) // One write may stand for two epochs.
+		h, t := e.DeclaredAfter(e.Epoch - ident.Epoch(own))
+		handoffs, takeovers = handoffs+h, takeovers+t
 	}
 	return handoffs, takeovers
 }

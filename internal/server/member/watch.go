@@ -66,7 +66,7 @@ type poller struct {
 // after returns the record of the watcher once it has polled again.
 func (p poller) after(poll *control.PollRequest, now clock.Instant) poller {
 	p.at, p.connected, p.able, p.seasoned = now, poll.Connected, poll.Able, poll.Seasoned
-	if p.connected && !p.able {
+	if p.connected && (!p.able || poll.Throttled) {
 		if now >= p.lacksUntil {
 			p.lacksSince = now
 		}
@@ -229,7 +229,7 @@ func (m *Member) shouldWatch() bool {
 		switch by, polled := m.polledBy[boot]; {
 		case !polled:
 			unwatched = min(unwatched, joinedFor)
-		case by.connected && by.at < by.lacksUntil && m.bucket.takesWrites(now):
+		case by.connected && by.at < by.lacksUntil && m.bucket.takesWrites(now) && m.report.OnlyThrottled == 0:
 			unwatched = min(unwatched, now.Sub(max(by.lacksSince, m.bucket.regainedAt)))
 		case by.connected:
 			unwatched = min(unwatched, now.Sub(by.at))
@@ -274,11 +274,11 @@ func (m *Member) connectedWithin(lapse time.Duration) bool {
 
 // pollRequest describes this node to those that it polls. mu is held.
 func (m *Member) pollRequest(watching bool) *control.PollRequest {
-	w := &m.watch
+	w, throttled := &m.watch, m.report.OnlyThrottled > 0
 	return &control.PollRequest{
 		Boot: m.o.Boot, Addr: m.o.Addr, Epoch: m.stored.Epoch,
-		Watching: watching, Connected: w.hearing, Able: m.able(),
-		Seasoned: w.grace == 0 && !w.outweighed && !w.halfCut && !m.report.Probes.EchoesFail(),
+		Watching: watching, Connected: w.hearing, Able: m.able(), Throttled: throttled,
+		Seasoned: w.grace == 0 && !w.outweighed && !w.halfCut && !m.report.Probes.EchoesFail() && !throttled,
 	}
 }
 

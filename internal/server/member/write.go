@@ -58,6 +58,7 @@ func (m *Member) plan() {
 	view.Sparing = m.epochPacer.sparing(m.o.Clock.Now(), m.o.Store.ThrottledPuts())
 	if next := planner.Plan(base.Config, view); next != nil {
 		defer m.awaitBucket()()
+		next.DeclareSuccessorsOfHandoffs()
 		if err := m.commit(base, next); err == nil && !view.Sparing {
 			m.epochPacer.tidiedAt = m.o.Clock.Now()
 		} else if err != nil && !errors.Is(err, config.ErrSuperseded) && m.ctx.Err() == nil {
@@ -166,7 +167,7 @@ func (m *Member) logChanges(before, after *config.Config) {
 	if before.Offered != after.Offered {
 		log.Info("every shard has entered the new level", "level", after.Offered.Number())
 	}
-	if handoffs, takeovers := after.Declared(); handoffs+takeovers > 0 {
+	if handoffs, takeovers := after.DeclaredAfter(before.Epoch); handoffs+takeovers > 0 {
 		log.Info("segments declared", "handoffs", handoffs, "takeovers", takeovers)
 	}
 }

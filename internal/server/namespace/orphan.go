@@ -151,7 +151,12 @@ func (t *Txn) Listened(sinceLastMark time.Duration) (through ident.Pos, err erro
 type Aside struct {
 	inos    map[ident.Ino]bool
 	reading ident.Ino // by the last purge
+	// The queue before from is passed over too, and the last batch began at batchFrom.
+	from, batchFrom string
 }
+
+// Onward returns an Aside for a purge that goes on where this one has got to.
+func (a *Aside) Onward() Aside { return Aside{from: a.batchFrom} }
 
 func (a *Aside) has(ino ident.Ino) bool { return a.inos[ino] }
 
@@ -174,9 +179,11 @@ func (a *Aside) Add(inos ...ident.Ino) {
 // eachDue yields the batch that the next Purge will take.
 func (v View) eachDue(through ident.Pos, aside *Aside, yield func(key string, value []byte)) error {
 	count := 0
-	return v.Map.Scan(key(classOrphan), key(classOrphan, uint64(through)+1), func(key string, value []byte) bool {
+	return v.Map.Scan(max(key(classOrphan), aside.from), key(classOrphan, uint64(through)+1), func(key string, value []byte) bool {
 		if !aside.has(ident.Ino(number(key, 1))) {
-			count++
+			if count++; count == 1 {
+				aside.batchFrom = key
+			}
 			yield(key, value)
 		}
 		return !batchSize.Reached(count)
@@ -255,6 +262,9 @@ func (t *Txn) PurgeExcept(through ident.Pos, users Users, aside *Aside) (more bo
 	}
 	if aside.reading = 0; batchSize.Reached(len(due)) {
 		return true, nil
+	}
+	if aside.from != "" { // The orphans before it still need what says who keeps them.
+		return false, nil
 	}
 	return t.forgetKept(through, aside)
 }

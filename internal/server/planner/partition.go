@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/probe"
 )
 
 // Two nodes may both answer the planner and not each other. Any owner may need any other, for a replica, a transaction
@@ -101,6 +102,20 @@ func (p *plan) shunCutOff(subjects []*node) {
 	}
 }
 
+// findRefused counts a node that gets only SlowDown as having no bucket, if nodes in two zones have lately had none. A limit
+// on the whole bucket would spare nobody for so long.
+func (p *plan) findRefused() {
+	spared := func(n *node) bool {
+		return n.lasting() && n.report.Probes.Storing && n.report.Probes.SlowestPulse.Duration() < probe.PulseTimeout
+	}
+	if zoneCount(p.nodes, spared) < config.CommitZones {
+		return
+	}
+	for _, n := range those(p.everyNode(), (*node).alive) {
+		n.lacksBucketFor = max(n.lacksBucketFor, n.report.OnlyThrottled)
+	}
+}
+
 // shunWithoutBucket shuns the nodes that cannot reach the bucket, if nodes in two zones can. What they own is never
 // flushed, and would fill every journal that has a copy of it.
 func (p *plan) shunWithoutBucket(subjects []*node, answered time.Duration) {
@@ -112,8 +127,8 @@ func (p *plan) shunWithoutBucket(subjects []*node, answered time.Duration) {
 	}
 	othersMayOwn := slices.ContainsFunc(p.nodes, (*node).mayOwn)
 	for _, n := range subjects {
-		n.estranged = othersMayOwn && n.withoutBucket() && min(n.report.WithoutBucket, answered) >= ownerTimeout
-		if n.withoutBucket() && (n.CutOff || min(n.report.WithoutBucket, answered) >= BucketTimeout) {
+		n.estranged = othersMayOwn && n.withoutBucket() && min(n.lacksBucketFor, answered) >= ownerTimeout
+		if n.withoutBucket() && (n.CutOff || min(n.lacksBucketFor, answered) >= BucketTimeout) {
 			n.shunned, n.dead = true, true
 		}
 	}

@@ -61,6 +61,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	if zoneCount(p.nodes, (*node).lasting) < config.CommitZones || p.yields(ours) {
 		return nil
 	}
+	p.findRefused()
 	p.shunWithoutBucket(p.everyNode(), view.WithBucket)
 	p.findCuts()
 	p.review(p.nodes)
@@ -127,6 +128,8 @@ type node struct {
 	shunned bool
 	// estranged means that the bucket has lately answered the planner, and not this node.
 	estranged bool
+	// lacksBucketFor is its report's WithoutBucket, or its OnlyThrottled if the store is known to have room.
+	lacksBucketFor time.Duration
 	// exiting is set if it restarts and is in no open segment. It then goes without a word, and may have gone already.
 	exiting bool
 	verdict verdict
@@ -151,7 +154,7 @@ func (n *node) gone() bool  { return n == nil || n.dead }
 // lasting reports whether the node is alive, and will not exit before it hears of the next epoch.
 func (n *node) lasting() bool { return n.alive() && !n.exiting }
 
-func (n *node) withoutBucket() bool { return n.alive() && n.report.WithoutBucket > 0 }
+func (n *node) withoutBucket() bool { return n.alive() && n.lacksBucketFor > 0 }
 
 // overdue reports whether the node drains, and may soon be gone with its disk. Nothing that it waits for is put off.
 func (n *node) overdue() bool { return n.alive() && n.Departing() && n.report.Overdue }
@@ -192,7 +195,7 @@ func newPlan(c *config.Config, view View) *plan {
 		if n == nil || n.Former != "" {
 			continue
 		}
-		n.report, n.dead = report, false
+		n.report, n.dead, n.lacksBucketFor = report, false, report.WithoutBucket
 		for i := range report.Shards {
 			status := &report.Shards[i]
 			p.statuses[statusKey{n.Boot, config.SegmentID{Shard: status.Shard, Epoch: status.Epoch}}] = status

@@ -74,6 +74,8 @@ type Report struct {
 	// Throttling is for the operator alone.
 	Throttling Throttling
 	Traffic    Traffic
+	// OnlyThrottled is for how long every read of the configuration has been throttled, if no recent pulse has passed either.
+	OnlyThrottled time.Duration
 }
 
 // Traffic is how many bytes a node has lately moved in each second.

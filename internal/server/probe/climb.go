@@ -30,12 +30,16 @@ var errStalled = errors.New("no answer came")
 func (p *Prober) climb(ctx context.Context, key string, trial *Trial) error {
 	timeout := bucketTimeout
 	for _, size := range sizesUpTo(min(trial.Bytes, mostSizedBytes)) {
+		setOut := time.Now()
 		took, err := p.putAndGet(ctx, key, size, timeout)
 		if errors.Is(err, bucket.ErrSlow) {
 			return nil
 		} else if err != nil {
 			trial.Bytes, trial.Within = size, ToMillis(timeout/2)
 			return err
+		}
+		if p.o.Passed != nil {
+			p.o.Passed(size, setOut)
 		}
 		if timeout = max(leastTimeout, timeoutStep*took); timeout > mostTimeout {
 			return nil

@@ -53,8 +53,10 @@ type Options struct {
 	ThrottledPut func() int64
 	// Overdue returns the size of a PUT or a GET that goes unanswered, or zero.
 	Overdue func() int64
-	Random  *rand.Rand
-	Log     *slog.Logger
+	// Passed, if set, is told of each size that has been stored and read back while a request was overdue.
+	Passed func(bytes int64, setOut time.Time)
+	Random *rand.Rand
+	Log    *slog.Logger
 }
 
 // Prober probes one boot of one node. Until Start it reports that nothing is proven.

@@ -17,6 +17,8 @@ import (
 
 const (
 	sizedRetry = 20 * time.Second
+	// stalledRetry takes its place in a stall that all share, since only a probe that passes tells waiting requests of its end.
+	stalledRetry = time.Second
 	// mostSizedBytes is more than any pack.
 	mostSizedBytes = 128 << 20
 	// witnessTimeout allows for another node's trial ahead of this one's.
@@ -62,7 +64,9 @@ func (p *Prober) investigate(ctx context.Context, refused, overdue int64, witnes
 	p.noteSized(ctx, trial, err)
 }
 
-// failsAlone returns an error only if this node fails a trial before and after each of several that the witness passes. A
+var errAllStall = errors.New("the witness stalls too")
+
+// failsAlone returns errAllStall, or another error only if this node fails a trial before and after each of several that the witness passes. A
 // fault that all share cannot do that, however it begins and ends.
 func (p *Prober) failsAlone(ctx context.Context, trial *Trial, witness string) error {
 	if trial.Bytes == 0 || witness == "" {
@@ -79,7 +83,9 @@ func (p *Prober) failsAlone(ctx context.Context, trial *Trial, witness string) e
 		asking, cancel := context.WithTimeout(ctx, witnessTimeout)
 		proven := p.o.Ask(asking, witness, trial) == nil
 		// Stalls are far enough apart without a pause.
-		if cancel(); !proven || !errors.Is(failure, errStalled) && clock.Sleep(ctx, bucketRetry) != nil {
+		if cancel(); !proven && errors.Is(failure, errStalled) {
+			return errAllStall
+		} else if !proven || !errors.Is(failure, errStalled) && clock.Sleep(ctx, bucketRetry) != nil {
 			return nil
 		}
 	}
@@ -87,6 +93,10 @@ func (p *Prober) failsAlone(ctx context.Context, trial *Trial, witness string) e
 
 // noteSized takes the outcome of a probe of a size.
 func (p *Prober) noteSized(ctx context.Context, trial *Trial, err error) {
+	pause := sizedRetry
+	if errors.Is(err, errAllStall) {
+		pause, err = stalledRetry, nil
+	}
 	if err != nil && ctx.Err() == nil {
 		p.complain.Do(func() {
 			p.o.Log.Warn("this node cannot store or read an object of a size that another could", "bytes", trial.Bytes, "error", err)
@@ -94,7 +104,7 @@ func (p *Prober) noteSized(ctx context.Context, trial *Trial, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.storing, p.refused, p.storeAfter = false, (Trial{}), time.Now().Add(sizedRetry); err != nil {
+	if p.storing, p.refused, p.storeAfter = false, (Trial{}), time.Now().Add(pause); err != nil {
 		p.refused = *trial
 	}
 }
@@ -102,8 +112,8 @@ func (p *Prober) noteSized(ctx context.Context, trial *Trial, err error) {
 // attempt makes this node's own trial. A PUT that is not answered may only be slow, which a climb tells.
 func (p *Prober) attempt(ctx context.Context, trial *Trial) error {
 	return p.withOwnKey(ctx, func(key string) error {
-		if trial.Within == 0 {
-			if err := p.put(ctx, key, trial.Bytes, bucketTimeout); !errors.Is(err, errStalled) {
+		if trial.Within == 0 { // It may be the class of a pack that the store refuses.
+			if err := p.put(bucket.AsFileData(ctx), key, trial.Bytes, bucketTimeout); !errors.Is(err, errStalled) {
 				return err
 			}
 		}

@@ -192,3 +192,22 @@ func TestAStoreThatThrottlesOthersTooBarsNobody(t *testing.T) {
 		}
 	})
 }
+
+// classless refuses the storage class of packs.
+type classless struct{ bucket.Bucket }
+
+func (b classless) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	if bucket.IsFileData(ctx) {
+		return "", errors.New("InvalidStorageClass")
+	}
+	return b.Bucket.Put(ctx, key, data, only)
+}
+
+func TestANodeWhoseStorageClassIsRefusedIsBarred(t *testing.T) {
+	ways := func(p *pair) (bucket.Bucket, bucket.Bucket) { return classless{p.store}, p.store }
+	withProbers(t, trouble{failing: 1 << 20}, ways, func(t *testing.T, p *pair) {
+		if time.Sleep(15 * time.Second); !p.suspect.Report().Barred {
+			t.Error("it passes for a node that can flush")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -24,6 +26,8 @@ const (
 	connectTimeout = 100 * time.Millisecond
 	// warmTimeout bounds the warming, which only saves time later.
 	warmTimeout = 10 * time.Second
+	// rewarmTimeout bounds the part of it that falls into the pause.
+	rewarmTimeout = time.Second
 )
 
 // transferIn takes the shard from the owner of the segment before. That one serves while this one warms up, and then
@@ -42,8 +46,12 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	preview, _, err := callWithRetry(o, previewMethod, from.Addr, req)
 	if err == nil && from != self {
 		// A run is missing if the old owner has merged it away meanwhile.
-		if err := o.warm(from.Addr, preview.Manifest); !wire.Is(err, wire.Corrupt) {
-			o.logFailure("warm up", err)
+		failure := o.warm(from.Addr, preview.Manifest)
+		if wire.Is(failure, wire.Corrupt) {
+			failure = nil
+		}
+		if o.logFailure("warm up", failure); failure != nil || h.BucketFails != nil && h.BucketFails() {
+			o.logFailure("copy the working set", h.copyWorkingSet(o.ctx, from.Addr, o.id))
 		}
 	}
 	var leases lease.Copy
@@ -81,6 +89,14 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	}
 	if err := o.importState(exported[:yielded.StoreBytes], yielded.OnlyChanges); err != nil {
 		return fmt.Errorf("importing the state: %w", err)
+	}
+	if from != self && !bytes.Equal(yielded.Tail.Checkpoint.Manifest, preview.Manifest) {
+		// A checkpoint has since put the busiest rows in a new run. Their changes must not need the bucket, which may be gone.
+		ctx, cancel := context.WithTimeout(o.ctx, rewarmTimeout)
+		defer cancel()
+		var warming sync.WaitGroup
+		defer warming.Wait()
+		warming.Go(func() { o.logFailure("warm up again", o.commits.Store().Warm(ctx, h.runsAt(from.Addr, o.id))) })
 	}
 	if o.log, err = h.Journal.Continue(o.ctx, o.id, o.epoch, yielded.Tail); err != nil {
 		return fmt.Errorf("continuing the log: %w", err)
@@ -128,11 +144,7 @@ func callWithRetry[Resp any](o *owner, method wire.Method[handoffRequest, Resp],
 func (o *owner) warm(addr string, manifest []byte) error {
 	ctx, cancel := context.WithTimeout(tier.WithBackgroundPriority(o.ctx), warmTimeout)
 	defer cancel()
-	err := o.host.Tier.Warm(ctx, o.id, manifest, func(ctx context.Context, run chunk.Object, part bucket.Range) ([]byte, error) {
-		_, data, err := runMethod.Call(ctx, o.host.Peers, addr, &runRequest{Shard: o.id, Run: run, Offset: part.Offset, Length: part.Length})
-		return data, err
-	})
-	if err != nil {
+	if err := o.host.Tier.Warm(ctx, o.id, manifest, o.host.runsAt(addr, o.id)); err != nil {
 		return err
 	}
 	store, err := o.host.Tier.Open(ctx, o.id, o.epoch, manifest)
@@ -142,4 +154,11 @@ func (o *owner) warm(addr string, manifest []byte) error {
 	defer store.Close()
 	_, err = resume(ctx, store)
 	return err
+}
+
+func (h *Host) runsAt(addr string, id ident.Shard) tier.RunFetcher {
+	return func(ctx context.Context, run chunk.Object, part bucket.Range) ([]byte, error) {
+		_, data, err := runMethod.Call(ctx, h.Peers, addr, &runRequest{Shard: id, Run: run, Offset: part.Offset, Length: part.Length})
+		return data, err
+	}
 }

@@ -73,7 +73,7 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	packMemory *semaphore.Weighted // It counts the bytes of packs that are being built or sent.
+	packMemory *packBudget         // It counts the bytes of packs that are being built or sent.
 	copying    *semaphore.Weighted // It counts the states that are being copied ahead to this node.
 	pace       *pace
 	config     atomic.Pointer[config.Config]
@@ -127,7 +127,7 @@ type assignment struct {
 // NewHost registers the owner's handlers. Shards arrive with Configure.
 func NewHost(options Options) *Host {
 	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
-	h := &Host{Options: options, packMemory: semaphore.NewWeighted(options.PackBytes), assignments: map[ident.Shard]*assignment{}}
+	h := &Host{Options: options, packMemory: &packBudget{Weighted: semaphore.NewWeighted(options.PackBytes)}, assignments: map[ident.Shard]*assignment{}}
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	h.pace = newPace(h.Journal.TimeLeft)
 	if h.FlushAfter == 0 {
@@ -192,7 +192,7 @@ func mayServe(segments []config.Segment, epoch ident.Epoch) bool {
 // claim starts to take up the shard's segment of an epoch, which is the newest or the dormant one.
 func (h *Host) claim(cfg *config.Config, id ident.Shard, epoch ident.Epoch) *assignment {
 	segments := cfg.Shards[id].Segments
-	segment := cmp.Or(cfg.Shards[id].Segment(epoch), cfg.Shards[id].Dormant())
+	segment := cmp.Or(cfg.Shards[id].Segment(epoch), cfg.Shards[id].Dormant(epoch))
 	o := h.newOwner(id, segment.Epoch)
 	s := &assignment{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{}), readable: make(chan struct{})}
 	again := segment.Epoch <= h.claimedIn[id]

@@ -35,6 +35,8 @@ type clientLiveness struct {
 	marked           clock.Instant
 	lockers, writers map[holding]clock.Instant
 	makers           makerWords
+	// unlisted is when no configuration was last known to name the owner, since it had woken without the bucket.
+	unlisted clock.Instant
 	// ticked is when the owner was last known to run. inside counts each client's renewals that it has yet to answer.
 	ticked clock.Instant
 	inside map[ident.Client]int
@@ -80,9 +82,22 @@ func (o *owner) termRemaining(term time.Duration, heard clock.Instant) time.Dura
 	return heard.Add(term).Sub(o.host.Clock.Now())
 }
 
+// silentSince takes a holder's last renewal. A mount of 0.3.0 cannot find an unlisted owner, so meanwhile a holder is silent
+// only if the node is known to miss it altogether.
+func (k *clientLiveness) silentSince(h *Host, holder ident.Client, renewed clock.Instant) clock.Instant {
+	if k.unlisted <= renewed {
+		return renewed
+	}
+	return max(renewed, min(k.unlisted, h.Clock.Now().Add(-h.Grantor.Missed(holder))))
+}
+
 // resetLivenessAfterStall starts all silences afresh if the owner may not have been listening. The caller holds o.mu.
 func (o *owner) resetLivenessAfterStall() {
-	if now := o.host.Clock.Now(); now.Sub(o.liveness.ticked) > tidyEvery*3/2 || now >= o.log.LeaseUntil() {
+	now := o.host.Clock.Now()
+	if o.host.config.Load().Shards[o.id].IsDormant(o.epoch) { // Removed files do not age either.
+		o.liveness.unlisted, o.liveness.marked = now, max(now, o.liveness.marked)
+	}
+	if now.Sub(o.liveness.ticked) > tidyEvery*3/2 || now >= o.log.LeaseUntil() {
 		o.liveness.since = now
 		o.log.ForgetSilences()
 	}
@@ -108,13 +123,13 @@ func (o *owner) writeLeaseLeft(h holding, term time.Duration) time.Duration {
 	if o.liveness.inside[h.client] > 0 {
 		return term
 	}
-	return o.termRemaining(term, o.liveness.writers[h])
+	return o.termRemaining(term, o.liveness.silentSince(o.host, h.client, o.liveness.writers[h]))
 }
 
 // locksLeft returns how long it is until a rival can break a client's locks, and with them its write lease.
 func (o *owner) locksLeft(h holding) time.Duration {
 	k := &o.liveness
-	left := o.termRemaining(fsop.KeepLocksFor, k.lockers[h])
+	left := o.termRemaining(fsop.KeepLocksFor, k.silentSince(o.host, h.client, k.lockers[h]))
 	// A silence at earlier owners counts only if this node has not heard from the client either.
 	if missed := o.host.Grantor.Missed(h.client); missed > 0 && k.lockers[h] == 0 {
 		left = min(left, fsop.KeepLocksFor-min(o.log.Silence(h.client), missed+lastHeardWithin))

@@ -103,7 +103,8 @@ func (o *owner) purge() error {
 
 // purgeThrough passes over the orphans whose metadata cannot be read. The next purge tries them again, since it may be back.
 func (o *owner) purgeThrough(through ident.Pos) (damage error) {
-	var aside namespace.Aside
+	aside := o.purgeOnward
+	o.purgeOnward = namespace.Aside{}
 	names := storedNames{answered: map[ident.Shard]bool{}}
 	for more := true; more && !o.host.namesInDoubt.Load() && names.passedOver <= mostPassedOver; {
 		preview := damage == nil // a preview does not say whose block has failed
@@ -129,6 +130,9 @@ func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 		} else if err != nil {
 			more, damage = true, err
 		}
+	}
+	if names.passedOver > mostPassedOver {
+		o.purgeOnward = aside.Onward()
 	}
 	return damage
 }

@@ -47,6 +47,7 @@ type owner struct {
 	entry             levelEntry
 	life              lifecycle
 	ops, writtenBytes atomic.Uint64
+	purgeOnward       namespace.Aside // It is where the next purge begins, and only purges use it.
 
 	// answering has the slots whose change is being worked on. The channel, if anybody waits, is closed at the end.
 	// answeringMu guards it, and is taken after mu.

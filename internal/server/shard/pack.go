@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -44,8 +45,9 @@ func (o flusher) flushChunks(ctx context.Context, chunks []namespace.DirtyChunk,
 }
 
 // flushPack writes one pack of the chunks and commits it. It returns the chunks for which the pack had no room, and
-// those that have a later version to flush.
+// those that have a later version to flush. If it has to give its memory up, it returns them all.
 func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, through ident.Pos) (rest []namespace.DirtyChunk, _ error) {
+	dealt := chunks
 	var memory int64
 	for _, c := range chunks {
 		memory += int64(c.Length)
@@ -58,7 +60,7 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 		defer release()
 	}
 	memory = min(memory, o.host.PackBytes)
-	if err := o.host.packMemory.Acquire(ctx, memory); err != nil {
+	if err := o.host.packMemory.acquire(ctx, memory); err != nil {
 		return nil, err
 	}
 	defer func() { o.host.packMemory.Release(memory) }()
@@ -99,7 +101,9 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 		made[i], recipe.Scarred = recipe.Recipe, len(recipe.unread) > 0
 	}
 	err := o.storePack(ctx, pack, made...)
-	if err == nil {
+	if errors.Is(err, errMemoryWanted) {
+		return dealt, nil
+	} else if err == nil {
 		o.host.pace.bytesStored.Add(memory)
 		o.offerToCache(pack, recipes, true)
 	}
@@ -184,7 +188,10 @@ func (o flusher) storePack(ctx context.Context, pack *tier.Pack, made ...*namesp
 		return nil
 	}
 	appended := false
-	err := pack.Put(ctx)
+	// A compaction has no recipes, and gives way by other means.
+	putting, stop := o.host.packMemory.untilWanted(ctx, func() bool { return len(made) > 0 && o.host.Tier.ThrottledPut() > 0 })
+	err := pack.Put(putting)
+	stop()
 	if err == nil {
 		err = o.record(ctx, func(t *namespace.Txn) error { return t.Packed(pack.Object(), placements, made...) }, func() { appended = true })
 	}

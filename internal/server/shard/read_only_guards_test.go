@@ -108,9 +108,17 @@ func TestAReadOnlyCredentialCannotUseUpANodesBudget(t *testing.T) {
 
 func TestAReadOnlyCredentialCannotHoldUpAnother(t *testing.T) {
 	knownbug.OnRequest(t, "S6")
+	readBesideAHog(t, "reader")
+}
+
+func TestAReadOnlyCredentialCannotHoldUpAnotherHost(t *testing.T) { readBesideAHog(t, "elsewhere") }
+
+func readBesideAHog(t *testing.T, host string) {
 	besideAHog(t, func(ctx context.Context, w world, _ *fsclient.Client, ino ident.Ino) error {
 		_, owner := w.bare()
-		other, test := w.namedReader("other"), fsop.TestLockRequest{Ino: ino, Lock: fsop.Lock{Flock: true, Type: fsop.Shared}}
+		other := wire.NewClient(wire.ClientOptions{Network: w.Net.Host(host), Credential: w.Credential(creds.ReadOnly), Name: "other"})
+		defer other.Close()
+		test := fsop.TestLockRequest{Ino: ino, Lock: fsop.Lock{Flock: true, Type: fsop.Shared}}
 		for ; ; time.Sleep(100 * time.Millisecond) {
 			if _, _, err := fsop.TestLock.Call(ctx, other, owner, &test); err == nil || ctx.Err() != nil {
 				return err

@@ -94,7 +94,7 @@ func (s *standby) mayWake(id config.SegmentID) bool {
 	cfg := s.host.config.Load()
 	shard := &cfg.Shards[id.Shard]
 	return s.host.ctx.Err() == nil && s.host.claimedIn[id.Shard] < id.Epoch && cfg.Run <= config.Settling &&
-		shard.IsDormant(id.Epoch) && mayServe(shard.WithDormant(), id.Epoch)
+		shard.IsDormant(id.Epoch) && mayServe(shard.Including(id.Epoch), id.Epoch)
 }
 
 // prepare fetches the metadata that a successor could not read from the bucket, or leaves that to the next round. No safety
@@ -106,20 +106,22 @@ func (s *standby) prepare(id config.SegmentID) {
 	}
 	defer s.copying.Release(1)
 	h.mu.Lock()
-	wanted := s.mayWake(id)
+	var owner *config.Node
+	if cfg := h.config.Load(); s.mayWake(id) {
+		owner = cfg.NodeByBoot(cfg.Shards[id.Shard].Predecessor(id.Epoch).Owner)
+	}
 	h.mu.Unlock()
-	if !wanted || !h.BucketFails() || s.copyWorkingSet(id.Shard) != nil {
+	if owner == nil || !h.BucketFails() || h.copyWorkingSet(h.ctx, owner.Addr, id.Shard) != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(s.copied, id.Shard)
 	}
 }
 
-func (s *standby) copyWorkingSet(id ident.Shard) error {
-	h := s.host
-	owner, _ := h.Router.Table().Owners(id)
+// copyWorkingSet caches the metadata that the owner at an address can give without the bucket.
+func (h *Host) copyWorkingSet(ctx context.Context, owner string, id ident.Shard) error {
 	for wanted := (&workingSetPage{Shard: id}); ; {
-		next, page, err := workingSetMethod.Call(h.ctx, h.Peers, owner, wanted)
+		next, page, err := workingSetMethod.Call(ctx, h.Peers, owner, wanted)
 		if err == nil {
 			err = h.Tier.ImportWorkingSet(id, page)
 		}

@@ -1,7 +1,9 @@
 package shard_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -9,7 +11,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -20,12 +21,13 @@ func TestAShardWhosePrefixIsThrottledLeavesOthersTheMemoryToFlush(t *testing.T) 
 
 // The node has memory for one pack, as a larger one has while several of its shards are throttled.
 func TestThrottledShardsNeverTakeAllTheMemoryToFlush(t *testing.T) {
-	knownbug.Open(t, "T19", "other shards have flushed")
 	besideAThrottledShard(t, 36<<20, 32<<20, 5<<20)
 }
 
 func TestFilesThatWaitForAThrottledShardKeepNoOtherFromBeingPurged(t *testing.T) {
-	knownbug.OnRequest(t, "T22")
+	if simcluster.RaceDetector {
+		t.Skip("it needs thousands of files")
+	}
 	simulate(t, simcluster.Options{Seed: 1, Shards: 2, JournalBytes: 512 << 20}, func(w world) {
 		const waiting, size = 5300, 1 << 20
 		c := w.client("writer")
@@ -40,14 +42,25 @@ func TestFilesThatWaitForAThrottledShardKeepNoOtherFromBeingPurged(t *testing.T)
 		time.Sleep(time.Minute) // so that the burst is over, and the frame stays on its folder's shard
 		w.write(c, w.create(c, folders[1], "frame", syscall.S_IFREG), 0, noise(1, size))
 		w.flush()
+		hasFrame := func() bool { // The metadata of so many files is larger than the frame.
+			objects, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(1), "")
+			w.must(err)
+			return slices.ContainsFunc(objects, func(object bucket.Object) bool {
+				body, _, _ := w.Bucket.Get(w.ctx, object.Key, bucket.Range{})
+				return bytes.Contains(body, noise(1, 1000))
+			})
+		}
+		if !hasFrame() {
+			w.Fatal("the frame has not been flushed")
+		}
 		w.Bucket.SetOptions(bucket.MemoryOptions{ThrottledPrefix: config.ShardPrefix(0)})
 		for _, name := range names {
 			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: folders[0], Name: name}))
 		}
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: folders[1], Name: "frame"}))
 		time.Sleep(fsop.KeepOpenFor + 5*time.Minute)
-		if w.packedBytes() >= size {
-			w.Errorf("the bucket still has %d bytes", w.packedBytes())
+		if hasFrame() {
+			w.Error("the bucket still has the frame")
 		}
 	})
 }

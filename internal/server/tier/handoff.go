@@ -64,34 +64,50 @@ func (t *Tier) Import(shard ident.Shard, epoch ident.Epoch, exported []byte) (*S
 // Warm loads what a shard's next owner will need first: its newest runs whole, and the indexes of the rest, up to a
 // quarter of the memory. It asks fetch, unless that is nil or has failed, and otherwise the bucket. It passes over runs
 // that have been deleted since the manifest was written.
-func (t *Tier) Warm(ctx context.Context, shard ident.Shard, manifest []byte, fetch func(context.Context, chunk.Object, bucket.Range) ([]byte, error)) error {
-	var peerFailed atomic.Bool
-	peer := func(ctx context.Context, r *run, part bucket.Range) []byte {
-		if fetch == nil || peerFailed.Load() {
+func (t *Tier) Warm(ctx context.Context, shard ident.Shard, manifest []byte, fetch RunFetcher) error {
+	catalog := t.newLoader(shard)
+	catalog.peer = fetch.untilFailure()
+	m, err := catalog.manifest(ctx, manifest)
+	if err != nil {
+		return fmt.Errorf("warm shard %d: %w", shard, neededRun(err))
+	}
+	return catalog.warm(ctx, &m)
+}
+
+// Warm is that of the Tier for a store that has been imported, and so needs no catalog.
+func (s *Store) Warm(ctx context.Context, fetch RunFetcher) error {
+	l := s.tier.newLoader(s.shard)
+	l.peer = fetch.untilFailure()
+	return l.warm(ctx, s.base.Load().manifest)
+}
+
+// RunFetcher asks another node's ReadRun.
+type RunFetcher func(context.Context, chunk.Object, bucket.Range) ([]byte, error)
+
+// untilFailure returns a loader's peer.
+func (fetch RunFetcher) untilFailure() func(context.Context, *run, bucket.Range) []byte {
+	var failed atomic.Bool
+	return func(ctx context.Context, r *run, part bucket.Range) []byte {
+		if fetch == nil || failed.Load() {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 		defer cancel()
 		body, err := fetch(ctx, r.Object, part)
 		if err != nil && !wire.Is(err, wire.Stale) {
-			peerFailed.Store(true)
+			failed.Store(true)
 		}
 		return body
 	}
+}
 
-	catalog := t.newLoader(shard)
-	catalog.peer = peer
-	m, err := catalog.manifest(ctx, manifest)
-	if err != nil {
-		return fmt.Errorf("warm shard %d: %w", shard, neededRun(err))
-	}
-
+func (l loader) warm(ctx context.Context, m *manifest) error {
 	loads, ctx := errgroup.WithContext(ctx)
 	loads.SetLimit(warmingLoads)
-	room, roomForWhole := int(t.memory.capacity/4), t.levelBytes(0)+t.levelBytes(1)
+	room, roomForWhole := int(l.memory.capacity/4), l.levelBytes(0)+l.levelBytes(1)
 	for r := range m.runs {
-		l := t.newLoader(shard)
-		l.keep, l.peer = true, peer
+		l := l
+		l.keep = true
 		size := int(r.Size - r.IndexOffset)
 		if roomForWhole -= int(r.Size); roomForWhole >= 0 {
 			l.whole, size = int(r.Size), int(r.Size)

@@ -25,21 +25,24 @@ type stalls struct {
 
 type try struct {
 	request
-	due time.Time
+	due     time.Time
+	abandon context.CancelFunc
 }
 
 // watched returns send, with each of its tries noted.
 func (s *stalls) watched(r request, send func(context.Context) error) func(context.Context) error {
 	return func(ctx context.Context) error {
-		t := s.begin(r)
+		ctx, abandon := context.WithCancel(ctx)
+		defer abandon()
+		t := s.begin(r, abandon)
 		err := send(ctx)
 		s.end(t, err)
 		return err
 	}
 }
 
-func (s *stalls) begin(r request) *try {
-	t := &try{r, time.Now().Add(overdueAfter + perMiB(overduePerMiB, r.size))}
+func (s *stalls) begin(r request, abandon context.CancelFunc) *try {
+	t := &try{r, time.Now().Add(overdueAfter + perMiB(overduePerMiB, r.size)), abandon}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.underWay == nil {
@@ -74,4 +77,17 @@ func (t *Tier) Overdue() (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// RetryOvertaken starts afresh each request of up to so many bytes that was overdue when a probe of that size set out, which
+// has since passed. Its try is lost, and after a long stall the next may be minutes away.
+func (t *Tier) RetryOvertaken(bytes int64, setOut time.Time) {
+	s := &t.gateway.stalls
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for waiting := range s.underWay {
+		if waiting.size <= bytes && !waiting.due.After(setOut) {
+			waiting.abandon()
+		}
+	}
 }

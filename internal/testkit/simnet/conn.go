@@ -30,6 +30,8 @@ type conn struct {
 	out  *path
 	addr address
 	peer *conn
+	// dialled is set at the end that made the connection.
+	dialled bool
 
 	changed  sync.Cond
 	inbox    []segment // from the peer, arrived or not
@@ -176,9 +178,13 @@ func (c *conn) trickle(p []byte) {
 	}
 }
 
+func (c *conn) passes(bytes int) bool {
+	return c.out.passes(bytes) && (!c.dialled || !c.out.to.walled || c.out.to == c.out.from)
+}
+
 // arrival returns when something sent now would arrive, or zero if it is held back.
 func (c *conn) arrival(bytes int) time.Time {
-	if !c.out.passes(bytes) {
+	if !c.passes(bytes) {
 		return time.Time{}
 	}
 	return time.Now().Add(max(0, time.Until(c.sentBy)) + c.net.drawDelay(c.out))
@@ -206,7 +212,7 @@ func (c *conn) resetIfUnknown() {
 func (c *conn) settle() {
 	open := c.peer.out.open()
 	reschedule := func(s *segment) {
-		if !passed(s.arrives) && c.peer.out.passes(len(s.bytes)) == s.arrives.IsZero() {
+		if !passed(s.arrives) && c.peer.passes(len(s.bytes)) == s.arrives.IsZero() {
 			s.arrives = c.peer.arrival(len(s.bytes))
 		}
 	}

@@ -29,14 +29,19 @@ func (n *Net) Isolate(name string) { n.change(func() { n.machine(name).isolated 
 // Rejoin undoes Isolate.
 func (n *Net) Rejoin(name string) { n.change(func() { n.machine(name).isolated = false }) }
 
-// HealAll undoes every Cut, Partition and Isolate.
+// SetFirewall holds back all that other hosts send to a host's ports, while the connections that it dials go on working.
+func (n *Net) SetFirewall(name string, closed bool) {
+	n.change(func() { n.machine(name).walled = closed })
+}
+
+// HealAll undoes every Cut, Partition, Isolate and SetFirewall.
 func (n *Net) HealAll() {
 	n.change(func() {
 		for _, p := range n.paths {
 			p.cut = false
 		}
 		for _, m := range n.machines {
-			m.isolated = false
+			m.isolated, m.walled = false, false
 		}
 	})
 }

@@ -76,7 +76,7 @@ func (h *host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, opError("dial", address(addr), ctx.Err())
 		case h.crashed():
 			return nil, opError("dial", address(addr), syscall.ENETDOWN)
-		case h.machine.paused || !out.open() || !back.open() || out.to.off:
+		case h.machine.paused || !out.open() || !back.open() || out.to.off || out.to.walled && out.to != out.from:
 			answered = time.Time{}
 		case answered.IsZero():
 			answered = time.Now().Add(n.drawDelay(out) + n.drawDelay(back))
@@ -87,7 +87,7 @@ func (h *host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, opError("dial", address(addr), syscall.ECONNREFUSED)
 		default:
 			near, far := n.newConn(out, h.freeAddress()), n.newConn(back, l.addr)
-			near.peer, far.peer = far, near
+			near.peer, far.peer, near.dialled = far, near, true
 			n.track(near, far)
 			h.machine.sent.Dials++
 			l.waiting = append(l.waiting, far)

@@ -36,6 +36,7 @@ type machine struct {
 	off      bool  // not even its kernel answers
 	paused   bool
 	isolated bool
+	walled   bool // only the connections that it has dialled work
 	// A write of more bytes than these is held back, unless they are zero.
 	mostIn, mostOut int
 	speed           int // of what it sends on each connection, in bytes a second, unless that is zero

@@ -298,6 +298,7 @@ func (b *blow) planWrongly() {
 		return
 	}
 	if next := planner.Plan(base.Config, seen); next != nil {
+		next.DeclareSuccessorsOfHandoffs()
 		_, err = store.Commit(b.ctx, base, next)
 		b.note("a second planner takes %s for dead in epoch %d, with the error %v", accused, next.Epoch, err)
 	}

@@ -11,17 +11,16 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func TestColdReadsEndWhileAThirdOfTheNodesGetOnlySlowDown(t *testing.T) {
-	knownbug.OnRequest(t, "B32") // About one run in 30 fails.
+	t.Parallel()
 	readBesideRefusedNodes(t, 4)
 }
 
 func TestColdReadsEndWhileMostOfTheNodesGetOnlySlowDown(t *testing.T) {
-	knownbug.Open(t, "B32", "a cold read still waits")
+	t.Parallel()
 	readBesideRefusedNodes(t, 9)
 }
 
@@ -34,9 +33,7 @@ func readBesideRefusedNodes(t *testing.T, refused int) {
 			files = append(files, w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 100<<10))
 		}
 		w.restore()
-		var names []ident.NodeName
 		for i := nodes - refused; i < nodes; i++ {
-			names = append(names, simcluster.Name(i))
 			w.SetProxy(simcluster.Name(i), func(int) error { return bucket.ErrThrottled })
 		}
 		reader := w.client("reader")
@@ -49,9 +46,9 @@ func readBesideRefusedNodes(t *testing.T, refused int) {
 			}
 			return reading.Wait()
 		}
+		began := time.Now()
+		defer func() { t.Log("the reads took", time.Since(began)) }()
 		if err := readAll(); err != nil {
-			w.must(w.Admin().Drain(w.ctx, nil, names...)) // The known issue gives this way out.
-			w.must(readAll())
 			w.Errorf("a cold read still waits after two minutes: %v", err)
 		}
 	})

@@ -55,7 +55,7 @@ func TestOneSideOfACutPlans(t *testing.T) {
 						unserved, of := w.unservedWithin(before, large)
 						epoch := w.config().Epoch
 						time.Sleep(20 * time.Second)
-						if epochs := w.config().Epoch - epoch; unserved > 0 || epochs > ident.Epoch(5) {
+						if epochs := w.configurationsAfter(epoch); unserved > 0 || epochs > 5 {
 							w.Errorf("10 s into the cut %d of the large side's %d shards are unserved, and %d epochs follow in 20 s", unserved, of, epochs)
 						}
 						if end == "healed" {
@@ -205,4 +205,10 @@ func TestTheLighterSidePlansOnceTheOtherIsDead(t *testing.T) {
 			w.Errorf("%d of the %d shards that could be are not served, and the nodes are %+v", unserved, of, w.config().Nodes)
 		}
 	})
+}
+
+// configurationsAfter counts one that stands for two epochs once.
+func (w world) configurationsAfter(epoch ident.Epoch) int {
+	c := w.config()
+	return len(slices.Compact(c.Writes[max(0, len(c.Writes)-int(c.Epoch-epoch)):]))
 }

@@ -147,6 +147,11 @@ func (r *run) play(random *rand.Rand) error {
 			return err
 		}
 	}
+	if own := ident.SeededRandom(^r.shape.load.Seed << 36); oneIn(own, 4) {
+		if err := r.awkwardOutageStorm(own); err != nil {
+			return err
+		}
+	}
 	r.note("the faults are over")
 	time.Sleep(shortestLoad - r.load.Now())
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)

@@ -13,7 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -35,7 +34,7 @@ func TestANodeWithASlowRouteToTheBucketIsRelievedOnce(t *testing.T) {
 
 // Its requests take five times as long as the others'.
 func TestANodeWithASlightlySlowRouteToTheBucketIsNamed(t *testing.T) {
-	knownbug.Open(t, "E8", "no problem says")
+	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
 		w.SlowBucket("n1", 500*time.Millisecond)
 		time.Sleep(20 * time.Second)
@@ -131,7 +130,7 @@ func TestAFaultOfEveryProxyMovesNoShard(t *testing.T) {
 }
 
 func TestAFlushEndsSoonAfterEveryProxyAnswersLargePutsAgain(t *testing.T) {
-	knownbug.Open(t, "B21", "it took")
+	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 1, FlushAfter: time.Second}, func(w world) {
 		mended := time.Now().Add(240 * time.Second)
 		for _, name := range w.Names(simcluster.AllNodes) {

@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -29,6 +32,11 @@ func TestFailoverDoesNotWaitForTheBucket(t *testing.T) {
 		"a zone is cut off": func(w world, _ simcluster.Target) func() {
 			w.Cut("zone-b")
 			return func() { w.Heal("zone-b") }
+		},
+		"nobody can call a node": func(w world, owner simcluster.Target) func() {
+			w.Net.SetFirewall(string(owner), true)
+			time.Sleep(2 * time.Second) // It renews its lease until it is sealed.
+			return func() { w.Net.SetFirewall(string(owner), false) }
 		},
 		"a node is paused for a while": func(w world, owner simcluster.Target) func() {
 			w.Pause(owner)
@@ -189,7 +197,7 @@ func TestAFlushDoesNotPassOverAWokenSuccessor(t *testing.T) {
 			w.CutBucket(simcluster.AllNodes)
 			time.Sleep(simulation.OutageNoticed)
 			side, c := []string{"writer"}, w.config()
-			for _, replica := range c.Shards[0].Dormant().Replicas {
+			for _, replica := range c.Shards[0].Dormant(c.Shards[0].Newest().Successor.Epoch).Replicas {
 				side = append(side, string(c.NodeByBoot(replica.Boot).Name))
 			}
 			w.Net.Partition([]string{owner}, side)
@@ -209,4 +217,28 @@ func TestAFlushDoesNotPassOverAWokenSuccessor(t *testing.T) {
 	if play() == nil {
 		t.Errorf("nothing went wrong without the rule that %s", planner.RuleServedNeedsLease.Name())
 	}
+}
+
+// The holder stands for a mount of 0.3.0, whose renewals go on to the dead owner.
+func TestAWokenSuccessorBreaksNoLockOfAHolderThatMayNotHaveFoundIt(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+		rival, owner, lock := w.client("rival"), w.owner(ident.Root), fsop.Lock{Flock: true, Type: fsop.Exclusive}
+		ino, addr := w.create(rival, ident.Root, "db", syscall.S_IFREG), w.config().NodeByName(ident.NodeName(owner)).Addr
+		holder := wire.NewClient(wire.ClientOptions{Network: w.Net.Host("holder"), Credential: w.Credential(creds.Client)})
+		defer holder.Close()
+		w.CutBucket(simcluster.AllNodes)
+		time.Sleep(simulation.OutageNoticed)
+		_, _, err := fsop.Apply.Call(w.ctx, holder, addr, &fsop.Change{Ticket: fsop.Ticket{Client: holder.ID(), Seq: 1}, SetLock: &fsop.SetLock{Ino: ino, Lock: lock}})
+		w.must(err)
+		w.Kill(simcluster.Target(owner))
+		f := rival.Open(ino)
+		defer f.Close()
+		if time.Sleep(2 * fsop.KeepLocksFor); !errors.Is(f.TryLock(w.ctx, lock), syscall.EAGAIN) {
+			t.Error("the lock has two holders")
+		}
+		w.HealBucket(simcluster.AllNodes)
+		time.Sleep(2 * fsop.KeepLocksFor)
+		w.must(f.TryLock(w.ctx, lock))
+	})
 }

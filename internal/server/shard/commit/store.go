@@ -25,6 +25,7 @@ type Store interface {
 	Runs() []chunk.Object
 	NewPack() *tier.Pack
 	LacksCatalog(context.Context) (bool, error)
+	Warm(context.Context, tier.RunFetcher) error
 }
 
 // Store returns the latest state.
