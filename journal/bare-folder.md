@@ -25,7 +25,7 @@ At first a mount by hand had none, which was [a bug](bugs/Y4-frames-land-on-the-
 
 | the folder | what is done | why no more |
 | --- | --- | --- |
-| is in fstab, or has `--protect-folder` | It and all that is in it become immutable. | |
+| is in fstab, or has `--protect-folder` | It and all that is in it become immutable, but for files with several names. | The first version froze their names outside the folder too. |
 | is empty, and root mounts | It becomes immutable. | |
 | is empty, and below `/tmp` or another sticky folder | It loses its write permission. | Scripts and the system's cleaner must be able to remove it. |
 | is empty, and a user mounts, or its disk lacks the flag | It loses its write permission. | The flag cannot be set. `fusermount3` wants that permission, so it is lent for the moment of the mount. |

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -36,10 +37,7 @@ func protectOrWarn(dir string, how protection) {
 // the tree is not mounted. That lasts through reboots, and hinders no mount. Where that cannot be done, it takes the
 // folder's write permission away, which stops everyone but root.
 func protectFolder(dir string, how protection) error {
-	folder, err := openBareFolder(dir)
-	if errors.Is(err, unix.EPERM) && fusedev.TopMount(realPath(dir)) == nil {
-		folder, err = os.OpenFile(dir, unix.O_DIRECTORY, 0)
-	}
+	folder, err := openLocalFolder(dir)
 	if err != nil && how == byDefault { // The mount says what is wrong with the folder.
 		return nil
 	} else if err != nil {
@@ -62,6 +60,22 @@ func protectFolder(dir string, how protection) error {
 		return errors.Join(err, makeReadOnly(folder))
 	}
 	return protectLeftovers(folder)
+}
+
+// openLocalFolder opens what jobs would find at a path without the tree. That may be a volume which is mounted there.
+func openLocalFolder(dir string) (*os.File, error) {
+	beneath, err := openBareFolder(dir)
+	if !isFirstProcess() { // An automount may keep this process from walking there.
+		return beneath, err
+	}
+	top := fusedev.TopMount(realPath(dir))
+	isVolume := top != nil && top.FSType != "autofs" && !strings.HasPrefix(top.FSType, "fuse")
+	if !isVolume && (top != nil || !errors.Is(err, unix.EPERM)) {
+		return beneath, err
+	} else if err == nil {
+		beneath.Close()
+	}
+	return os.OpenFile(dir, unix.O_DIRECTORY, 0)
 }
 
 // isLocal reports whether a folder is on this machine's own disk or in its memory.
@@ -132,6 +146,10 @@ func protectLeftovers(folder *os.File) error {
 			return err
 		}
 		defer file.Close()
+		var stat unix.Stat_t
+		if err := unix.Fstat(int(file.Fd()), &stat); err != nil || !entry.IsDir() && stat.Nlink > 1 { // It may have a name outside.
+			return err
+		}
 		return makeImmutable(file)
 	})
 }

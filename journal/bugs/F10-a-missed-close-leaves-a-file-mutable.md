@@ -10,4 +10,4 @@
 
 **Cost.** One small message every 2 s to each shard on which a client is making such a file. The command takes 13 s longer if a read-only file is still being written. After a restart of a mount, the close of each file that it had made takes one commit.
 
-**Test.** `client.TestTheFileOfASilentMakerIsPublishedOnlyOnRequest`, and the tests of [F9](F9-a-half-written-file-becomes-immutable.md).
+**Test.** `client.TestTheFileOfASilentMakerIsPublishedOnlyOnRequest`, `mount.TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease`, and the tests of [F9](F9-a-half-written-file-becomes-immutable.md).

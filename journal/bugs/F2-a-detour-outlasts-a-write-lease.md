@@ -8,6 +8,6 @@
 
 **Fix.** A lease for unsaved writes lasts 10 s, as a lock does. To start silences afresh when a node hears no client was passed over, since one blocked link does the same harm.
 
-**Cost.** A look at a file that a dead worker was writing with `--save-on-close` waits until 10 s after the death. A worker's own cut of under 10 s no longer loses anything. No message or format has changed.
+**Cost.** A look at a file that a dead worker was writing with `--save-on-close` waits until 10 s after the death. A tester measured 9.8 s where it had been 2.9, and 17 s beside a drain, since a new owner starts the time afresh. A worker's own cut of under 10 s no longer loses anything. No message or format has changed.
 
 **Test.** `fsclient.TestAnUnsavedWriteOutlastsTheSearchForADetour`, whose write gets EIO without the fix.

@@ -143,7 +143,7 @@ func (n *node) makerFlag(flags uint32) uint32 {
 
 // noteMaker follows each open, and the takeover of a handle, whose attributes are then unknown.
 func (h *handle) noteMaker() {
-	if h.flags&openedByMaker == 0 {
+	if h.flags&(openedByMaker|unix.O_TMPFILE&^unix.O_DIRECTORY) == 0 { // Release 0.4.0 leaves only the latter.
 		return
 	}
 	if attr := h.node.lastAttr(); attr.Fixed&fsop.Unclosed != 0 || attr.Version == 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -54,7 +55,7 @@ func TestAnACLWithoutWritePermissionPublishesAFile(t *testing.T) {
 }
 
 // mountedBy returns the folder as a mount of an earlier release shows it.
-func (f folder) mountedBy(t *testing.T, release level.Level) folder {
+func (f folder) mountedBy(t *testing.T, cluster *devcluster.Cluster, release level.Level) folder {
 	dir := openTempDir(t)
 	said, err := exec.Command(devtest.ReleasedBinary(t, release), "mount", dir, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
 		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", cluster.CredentialFile(creds.Client)).CombinedOutput()
@@ -71,12 +72,15 @@ func TestMountsOfEarlierReleasesPublishWholeFiles(t *testing.T) {
 	a.makeImmutable(".", "--when-read-only")
 	made := a.open("new", os.O_WRONLY|os.O_CREATE)
 	must(t, made.Chmod(0o444))
-	oldest, previous := a.mountedBy(t, level.Oldest), a.mountedBy(t, level.Previous)
+	oldest, previous := a.mountedBy(t, cluster, level.Oldest), a.mountedBy(t, cluster, level.Previous)
 
-	old := oldest.open("old", os.O_WRONLY|os.O_CREATE)
-	must(t, old.Chmod(0o444))
-	add(t, old, "bytes")
-	must(t, errors.Join(old.Close(), os.Chmod(oldest.path("old"), 0o444)))
+	copied := oldest.open("copied", os.O_WRONLY|os.O_CREATE)
+	for range 2 {
+		must(t, copied.Chmod(0o444))
+		add(t, copied, "bytes")
+	}
+	oldest.write("old", "bytes")
+	must(t, os.Chmod(oldest.path("old"), 0o444))
 	wantEqual(t, "whether the old mount's file is immutable", a.isImmutable("old"), true)
 
 	add(t, made, "first half")
@@ -110,4 +114,17 @@ func TestACopyThroughAGatewayOutlastsItsRestart(t *testing.T) {
 		must(t, a.open("texture", os.O_WRONLY).Close())
 		time.Sleep(300 * time.Millisecond)
 	}
+}
+
+func TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease(t *testing.T) {
+	needRoot(t)
+	ctx, c, a, shoal := ownCluster(t)
+	a.mkdirs("published")
+	shoal("immutable", "/published", "--when-read-only")
+	made := a.below("published").mountedBy(t, c, level.Previous).open("wood", os.O_WRONLY|os.O_CREATE)
+	add(t, made, "first half")
+	must(t, errors.Join(made.Chmod(0o444), c.Fault(ctx, devcluster.Kill, "nodes"), c.Fault(ctx, devcluster.Start, "nodes")))
+	a.stat("published/wood")
+	shoal("immutable", "/published", "--when-read-only")
+	add(t, made, "second half")
 }

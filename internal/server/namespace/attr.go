@@ -69,7 +69,7 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 		node.Mtime = node.Ctime
 	}
 	if set.Mode != nil || set.Xattrs != nil { // No other change publishes a file, least of all a truncation.
-		node.closeIfAbandoned(req)
+		node.closeIfAbandoned(req, access.Mode)
 		t.fixIfReadOnly(&node)
 	}
 	if err := node.checkStoresSaved(); err != nil {

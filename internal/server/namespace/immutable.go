@@ -53,7 +53,7 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	case add == 0:
 		return node.Attr, nil
 	default:
-		node.closeIfAbandoned(req)
+		node.closeIfAbandoned(req, node.Mode)
 	}
 	if t.fixIfReadOnly(&node); node.Fixed == before && node.Outside == outside {
 		return node.Attr, nil

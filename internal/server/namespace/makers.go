@@ -25,9 +25,9 @@ func (r *Request) isMakersClose() bool {
 }
 
 // closeIfAbandoned is for a request to publish a file. Silence alone publishes nothing, since the maker may only be cut off.
-// Release 0.3.0 tells of no close, so its maker's own chmod counts as one, once it has written.
-func (n *inode) closeIfAbandoned(req *Request) {
-	finished := req.Maker == MakerAsks && req.CallerLevel == level.Oldest && n.Size > 0
+// Release 0.3.0 tells of no close, so its taking the write permission from a file that it has written counts as one.
+func (n *inode) closeIfAbandoned(req *Request, oldMode uint32) {
+	finished := req.Maker == MakerAsks && req.CallerLevel == level.Oldest && n.Size > 0 && oldMode&0o222 != 0
 	if n.Mode&0o222 == 0 && (finished || req.Maker == MakerGone) {
 		n.Fixed &^= fsop.Unclosed
 	}

@@ -1,19 +1,22 @@
 package shard
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
 // makerWord is the last sign that a client is still making a file which is fsop.Unclosed.
 type makerWord struct {
-	client ident.Client
+	client ident.Client // It is zero if some client of an earlier release is only known to have the file open.
 	at     clock.Instant
 	lasts  time.Duration
 }
@@ -22,7 +25,7 @@ type makerWord struct {
 type makerWords map[ident.Ino]makerWord
 
 func (w makerWords) forget(now clock.Instant) {
-	maps.DeleteFunc(w, func(_ ident.Ino, word makerWord) bool { return now.Sub(word.at) > word.lasts })
+	maps.DeleteFunc(w, func(_ ident.Ino, word makerWord) bool { return now.Sub(word.at) > fsop.KeepOpenFor })
 }
 
 // unclosedFiles tells whether the maker of such a file is still at work. A client says so in each Keep and each write. One of an
@@ -36,9 +39,16 @@ func (u unclosedFiles) noteKeep(req *fsop.KeepRequest) {
 	for _, ino := range req.Making {
 		words[ino] = makerWord{req.Client, now, fsop.KeepMakingFor}
 	}
+}
+
+// noteOpen is for the Keep of an earlier release.
+func (u unclosedFiles) noteOpen(req *fsop.KeepRequest) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	words, now := u.liveness.makers, u.host.Clock.Now()
 	for _, ino := range req.Open {
-		if word := words[ino]; word.client == req.Client && word.lasts == fsop.KeepOpenFor {
-			words[ino] = makerWord{req.Client, now, fsop.KeepOpenFor}
+		if word := words[ino]; word.client == req.Client || word.client == 0 {
+			words[ino] = makerWord{word.client, now, fsop.KeepOpenFor}
 		}
 	}
 }
@@ -50,12 +60,12 @@ func (u unclosedFiles) noteChange(req *namespace.Request, file *fsop.Attr) {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	switch word, known := u.liveness.makers[file.Ino]; {
+	switch word := u.liveness.makers[file.Ino]; {
 	case req.CallerLevel > level.Previous:
 		if req.Create != nil || req.Write.ByMaker {
 			u.liveness.makers[file.Ino] = makerWord{req.Ticket.Client, u.host.Clock.Now(), fsop.KeepMakingFor}
 		}
-	case !known || word.client == req.Ticket.Client:
+	case word.client == 0 || word.client == req.Ticket.Client:
 		u.liveness.makers[file.Ino] = makerWord{req.Ticket.Client, u.host.Clock.Now(), fsop.KeepOpenFor}
 	}
 }
@@ -66,14 +76,22 @@ func (u unclosedFiles) makerOf(req *namespace.Request) namespace.Maker {
 		return namespace.MakerUnknown
 	}
 	ino := req.Subject()
-	word, known := u.liveness.makers[ino]
+	word := u.liveness.makers[ino]
+	term := cmp.Or(word.lasts, fsop.KeepOpenFor) // A maker that has left no word with this owner may be of an earlier release.
 	switch {
-	case u.termRemaining(max(word.lasts, fsop.KeepMakingFor), word.at) <= 0 && u.history.age(u.host.Clock.Now(), ino.Born()) >= fsop.KeepMakingFor:
+	case u.termRemaining(term, word.at) <= 0 && u.history.age(u.host.Clock.Now(), ino.Born()) >= term:
 		return namespace.MakerGone
-	case !known:
+	case word.client == 0:
 		return namespace.MakerUnknown
 	case word.client == req.Ticket.Client:
 		return namespace.MakerAsks
 	}
 	return namespace.MakerElsewhere
+}
+
+func serveKeep(o *owner, ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
+	if wire.CallerLevel(ctx) <= level.Previous {
+		unclosedFiles{o}.noteOpen(req)
+	}
+	return o.keep(ctx, req)
 }
