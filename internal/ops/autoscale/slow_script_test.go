@@ -123,7 +123,7 @@ func TestASpotMachineWhoseNodeHasExitedIsStoppedAndStarted(t *testing.T) {
 			Drain: func(context.Context, ...ident.NodeName) error { return nil },
 		}
 		for began := time.Now(); len(status.Nodes) == 1; time.Sleep(5 * time.Second) {
-			if err := fleet.Resize(t.Context(), status, 2); err != nil || time.Since(began) > 6*time.Minute || !on && time.Since(began) < 5*time.Minute {
+			if err := fleet.Resize(t.Context(), new(*status), 2); err != nil || time.Since(began) > 6*time.Minute || !on && time.Since(began) < 5*time.Minute {
 				t.Fatalf("after %v the node is missing, its machine is on: %v, and a round gives %v", time.Since(began), on, err)
 			}
 		}
