@@ -63,11 +63,17 @@ func TestALateLookUpDoesNotUndoARaise(t *testing.T) {
 // changed privately. It returns what is left of that change.
 func changeBesideACut(t *testing.T, b folder) string {
 	file, view := b.mapGrown()
+	awaitLookUp, answer := b.shutStep(backing.Answering)
+	wantEqual(t, "the byte past the end", peek(view, 9*pageBytes), busError)
+	awaitLookUp()
+	writeAt(t, file, 0, "o") // Otherwise the growth would drop pages, and so wait for the locked one whatever the rule.
+	b.shutStep(backing.Answering)
+	awaitLookUp()
 	awaitFill, fill := b.shutStep(backing.Reading)
 	var fault sync.WaitGroup
 	fault.Go(func() { peek(view, 20*pageBytes) })
 	awaitFill()
-	wantEqual(t, "the byte past the end", peek(view, 9*pageBytes), busError)
+	answer()
 	time.Sleep(100 * time.Millisecond)
 	fault.Go(func() { time.Sleep(500 * time.Millisecond); fill() })
 	add(t, file, "n")
