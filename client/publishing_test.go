@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -78,6 +79,17 @@ func TestAFileWithNoNameLeftInAFolderForPublishingStaysMutable(t *testing.T) {
 			if expect(t, errors.Join(history, a.Chmod(name, 0o444)), nil); isImmutable(a, name) != strings.HasPrefix(name, "pub/") {
 				t.Errorf("%s is immutable: %v", name, isImmutable(a, name))
 			}
+		}
+	})
+}
+
+func TestAFileStaysInPublishingIfItsOtherFolderHasJoined(t *testing.T) {
+	knownbug.Open(t, "D19", "stays mutable")
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, _ *client.FS) {
+		expect(t, errors.Join(a.Mkdir("pub", 0o755), a.Mkdir("work", 0o755), a.MakeImmutableWhenReadOnly("pub"), a.WriteFile("work/a", nil, 0o644),
+			a.Link("work/a", "pub/a"), a.MakeImmutableWhenReadOnly("work"), a.Remove("pub/a"), a.Chmod("work/a", 0o444)), nil)
+		if !isImmutable(a, "work/a") {
+			t.Error("the file stays mutable")
 		}
 	})
 }

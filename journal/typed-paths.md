@@ -26,4 +26,5 @@ None of these was built.
 ## What the test found
 
 In the first version `shoal immutable` no longer refused a link that had no final slash. The test of all commands caught that.
+A tester, a model, then found that a working folder which the user may not search passed for one outside the mounts, so `shoal rm textures` took the root's. That is now refused (`locate.TestAWorkingFolderThatCannotBeSearchedIsNotTakenForALocalOne`).
 We had also expected the working folder's path to be stale after another worker has moved it. In the one run that tried it, the kernel had the new path, and the commands acted on the right folder.

@@ -101,7 +101,7 @@ func (m *machine) enter(typed string) (spot, error) {
 			}
 		}
 		at, isBelowMount, err := m.open(typed)
-		if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EACCES) {
+		if cut > 0 && (errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EACCES)) {
 			return above, nil
 		}
 		if at.entrance = above.entrance; isBelowMount && at.entrance == "" {

@@ -68,8 +68,11 @@ func (c *cloning) catchUp(ctx context.Context) error {
 		if err := c.gather(ctx, next); err != nil {
 			return err
 		}
-		if err := c.copyLacking(ctx); err != nil {
-			return err
+		for turns, displaced := len(c.arrivals), true; displaced && turns > 0; turns-- { // A rotation takes a turn for each name.
+			var err error
+			if displaced, err = c.copyLacking(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return fmt.Errorf("files or folders in %q keep being moved, so nothing was cloned: try again, or clone from a snapshot", c.met[0].path)
@@ -96,10 +99,44 @@ func (c *cloning) gather(ctx context.Context, folders []*folder) error {
 			c.unsettled.Store(true)
 		}
 		if err == nil && f.left && f.isKept() {
-			err = c.drop(ctx, f.parent, f.name)
+			if err = c.drop(ctx, f.parent, f.name); err == nil {
+				err = c.copyReplacement(ctx, f)
+			}
 		}
 	}
 	return err
+}
+
+// copyReplacement clones whatever has a dropped folder's name, if a rename may have passed that on. The name then never was free.
+func (c *cloning) copyReplacement(ctx context.Context, gone *folder) error {
+	in := gone.parent
+	now, err := c.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: in.from.Ino, Since: in.from.DataVersion})
+	if err != nil {
+		return unlessGone(err)
+	}
+	passedOn := now.Forgotten
+	for _, entry := range now.Entries {
+		if len(now.Made) > 0 && now.Made[0] == entry.Ino { // Both lists are in order.
+			now.Made = now.Made[1:]
+		} else if entry.Name == gone.name && entry.Ino != gone.from.Ino {
+			passedOn = true
+		}
+	}
+	if !passedOn {
+		return nil
+	}
+	return c.copySuccessor(ctx, in.place(fsop.DirEntry{Name: gone.name, Entry: fsop.Entry{Ino: gone.from.Ino}}), in.made.Ino, gone.name)
+}
+
+// followRights keeps a copy, which may have entries from both before and after a change of rights, closed to whoever either kept out.
+func (f *folder) followRights(now *fsop.Attr) error {
+	if now.DataVersion == f.from.DataVersion || !f.isKept() {
+		return nil
+	} else if now.UID != f.from.UID || now.GID != f.from.GID || now.ACL != f.from.ACL {
+		return fmt.Errorf("the owner or the ACL of %q has changed meanwhile, so nothing was cloned: try again, or clone from a snapshot", f.path)
+	}
+	f.from.Mode &= now.Mode | ^uint32(0o077)
+	return nil
 }
 
 func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.ArrivalsReply, error) {
@@ -108,6 +145,9 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 		return nil, err
 	} else if now.SalvagedAt > f.from.DataVersion {
 		return nil, errors.New("a salvage may have lost parts of the copy, so nothing was cloned: try again")
+	}
+	if err := f.followRights(&now.Attr); err != nil {
+		return nil, err
 	}
 	c.noteArrived(f, now.Entries, now.Made)
 	if f.since = now.Attr.DataVersion; !now.Forgotten {
@@ -156,8 +196,9 @@ func (c *cloning) drop(ctx context.Context, in *folder, name string) error {
 	return c.uncounted().remove(ctx, place{in.path + "/" + name, &in.made, made})
 }
 
-// copyLacking gives a name in the clone to each inode that has arrived somewhere and has none.
-func (c *cloning) copyLacking(ctx context.Context) error {
+// copyLacking gives a name in the clone to each inode that has arrived somewhere and has none. It reports whether
+// that has taken a name from another.
+func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	var mu sync.Mutex // It guards found.
 	var found []arrival
 	err := inParallel(ctx, c.lacking(), func(ctx context.Context, arrivals []arrival) error {
@@ -172,16 +213,16 @@ func (c *cloning) copyLacking(ctx context.Context) error {
 	for _, at := range found {
 		name := arrival{at.in, fsop.DirEntry{Name: at.Name}}
 		if chosen[name] = at; err == nil && at.in.isKept() && c.copiedAs(at.in, at.Name) != 0 {
-			err = c.drop(ctx, at.in, at.Name)
+			displaced, err = true, c.drop(ctx, at.in, at.Name)
 		}
 	}
 	if maps.DeleteFunc(chosen, func(at, _ arrival) bool { return !at.in.isKept() }); len(chosen) < len(found) {
 		c.unsettled.Store(true)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	return inParallel(ctx, slices.Collect(maps.Values(chosen)), func(ctx context.Context, at arrival) error {
+	return displaced, inParallel(ctx, slices.Collect(maps.Values(chosen)), func(ctx context.Context, at arrival) error {
 		return c.copy(ctx, at.in.place(at.DirEntry), at.in.made.Ino, at.Name)
 	})
 }
