@@ -54,8 +54,15 @@ func TestOnAFullLinkNoWriteIsPassedForLong(t *testing.T) {
 		l := w.takeover("o0", replicas)
 		w.net.SetSpeed("o0", 4*size)
 		ctx, began := w.within(time.Minute), time.Now()
+		var lastOfBusy, firstOfLate atomic.Int64 // times of admission
 		write := func(from ident.Client) {
+			late := time.Since(began) >= longestPassed
 			release := must(l.Admit(ctx, from, size))
+			if now := int64(time.Since(began)); from == 1 {
+				lastOfBusy.Store(now)
+			} else if late {
+				firstOfLate.CompareAndSwap(0, now)
+			}
 			pos := l.Append([]byte("x"), make([]byte, size))
 			release()
 			w.check(l.Wait(ctx, pos))
@@ -72,10 +79,10 @@ func TestOnAFullLinkNoWriteIsPassedForLong(t *testing.T) {
 				}
 			})
 		}
-		if busy.Wait(); time.Since(began) > 7*time.Second {
-			t.Errorf("a queue of 4 s held a write for %v", time.Since(began))
-		}
+		busy.Wait()
 		over.Store(true)
-		quiet.Wait()
+		if quiet.Wait(); firstOfLate.Load() < lastOfBusy.Load() {
+			t.Errorf("a newcomer was admitted after %v, and an overdue write after %v", time.Duration(firstOfLate.Load()), time.Duration(lastOfBusy.Load()))
+		}
 	})
 }
