@@ -23,6 +23,7 @@ Both tries made the sum less often wrong, and neither could make it right. The s
 That let us delete the bank's guess at a stale draw's usage, and the rule that a create stays on the shard which drew for it, which now only saves time.
 
 Our first version hung the simulator's seed 5. A record is built again after a wait, and the second build took itself for a repeat of the round. One shard so told zero for ever.
+A tester of the fix, a model, found a second hang. A bequest or a write-back had charged a shard that had no allowance, so no recall asked it, and the bank could never prove the project full. A refused draw now enters such a shard in the bank's list, and a bequest makes a draw. `TestAProjectThatABequestTakesPastItsQuotaRefusesToGrow` shows both.
 
 **Cost.** Two numbers in each shard's account, and a round in each recall. A project that stays full needs one recall for each refusal, as before. One whose last room keeps changing hands needs more, until a recall finds the room free or two in a row find it taken. Until an upgrade is finalized, the bank refuses on the old sum.
 

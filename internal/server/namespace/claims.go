@@ -54,8 +54,9 @@ func (v View) NextClaimed(after ident.Project) (holder ident.Project, _ error) {
 	return holder, err
 }
 
-// Bequeath settles a batch of the claims on the files of a project that has ended, and reports whether there may be more.
-func (t *Txn) Bequeath(ended ident.Project) (more bool, _ error) {
+// Bequeath settles a batch of the claims on the files of a project that has ended, and returns the heir of each. There
+// may be more unless it returns none.
+func (t *Txn) Bequeath(ended ident.Project) (heirs []ident.Project, _ error) {
 	var claims []claim
 	err := t.Map.Scan(key(classClaim, uint64(ended)), key(classClaim, uint64(ended)+1), func(key string, _ []byte) bool {
 		claims = append(claims, parseClaim(key))
@@ -69,9 +70,10 @@ func (t *Txn) Bequeath(ended ident.Project) (more bool, _ error) {
 		if _, held := errors.AsType[*HeldError](err); held && i > 0 { // All at once, they might never be free.
 			break
 		} else if err != nil && !errors.Is(err, syscall.ESTALE) {
-			return false, err
+			return nil, err
 		}
 		t.delete(claims[i].key())
+		heirs = append(heirs, claims[i].heir)
 		if t.Summary.Claims--; node.Project == ended {
 			node.Project = 0
 		}
@@ -79,5 +81,5 @@ func (t *Txn) Bequeath(ended ident.Project) (more bool, _ error) {
 			t.putInode(&node)
 		}
 	}
-	return len(claims) > 0, err
+	return heirs, err
 }

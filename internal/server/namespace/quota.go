@@ -161,6 +161,11 @@ func (t *Txn) Grant(d *project.Draw, shards int) (*project.Grant, error) {
 		left = project.Usage{}
 	}
 	if !d.More.Within(left) {
+		if a.Ceiling == (project.Usage{}) && held != a.Ceiling { // It was charged without a grant, and no recall would ask it.
+			a.Ceiling, b.Granted = held, others.Plus(held)
+			t.put(allowanceKey(d.Project, d.Shard), &a)
+			t.put(bankKey(d.Project), &b)
+		}
 		return &project.Grant{Refused: true, Left: left}, nil
 	}
 	needed, spare := held.Plus(d.More), left.Minus(d.More)

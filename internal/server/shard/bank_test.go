@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -151,6 +152,30 @@ func TestStoresThroughAMappingUseUpTheQuota(t *testing.T) {
 		time.Sleep(time.Second)
 		if _, err := plain.Write(w.ctx, root, make([]byte, quota-stored+1), 0); !errors.Is(err, syscall.EDQUOT) {
 			w.Errorf("a write past the quota gives %v", err)
+		}
+	})
+}
+
+func TestAProjectThatABequestTakesPastItsQuotaRefusesToGrow(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 92, Shards: 3}, func(w world) {
+		c := w.client("artist")
+		show, library := w.folderBornOn(c, ident.Root, "show", 1), w.folderBornOn(c, ident.Root, "library", 2)
+		texture, notes := w.create(c, show, "texture", syscall.S_IFREG), w.create(c, library, "notes", syscall.S_IFREG)
+		w.write(c, texture, 0, make([]byte, 200))
+		_, err := c.Link(w.ctx, root, fsop.Link{Ino: texture, Dir: library, Name: "texture"})
+		w.must(err)
+		w.adopt("show")
+		w.adopt("library")
+		w.setQuota("library", 100, project.Unlimited)
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "texture"}))
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "show", IsDir: true}))
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(w.ctx, 2*time.Second)
+		defer cancel()
+		for _, file := range []ident.Ino{notes, texture} {
+			if _, err := c.Open(file).Write(ctx, root, []byte{1}, 1<<30); !errors.Is(err, syscall.EDQUOT) {
+				w.Errorf("a write on shard %d gives %v", file.Shard(), err)
+			}
 		}
 	})
 }

@@ -168,7 +168,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		o.leases.NoteOpen(req.Opener(), []ident.Ino{made})
 	}
 	if id := answer.Result.Attr.Project; id != 0 && req.Write != nil && req.Write.IsWriteBack() {
-		accountant{o}.reportStores(id)
+		accountant{o}.reportUsage(id)
 	}
 	unclosedFiles{o}.noteChange(req, &answer.Result.Attr)
 	contended := o.host.foreground.note(req.Change, o.host.Clock.Now())

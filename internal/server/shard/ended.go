@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,10 +58,15 @@ func (o accountant) settleClaims() error {
 			err = clock.Sleep(o.ctx, projectTerm+projectTerm/10)
 		}
 		for err == nil && more {
+			var heirs []ident.Project
 			err = o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
-				more, err = t.Bequeath(holder)
+				heirs, err = t.Bequeath(holder)
 				return err
 			})
+			more = len(heirs) > 0
+			for _, heir := range slices.Compact(slices.Sorted(slices.Values(heirs))) {
+				o.reportUsage(heir)
+			}
 		}
 		if err != nil {
 			return err

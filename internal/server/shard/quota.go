@@ -95,9 +95,9 @@ func (o accountant) withAllowance(ctx context.Context, try func(refused *namespa
 	}
 }
 
-// reportStores has the bank learn of a write-back, which takes its room without asking. It does not block, since a mount
+// reportUsage has the bank learn of a write-back or a bequest, which takes its room without asking. It does not block, since a mount
 // whose write-backs are held up can lose the later ones.
-func (o accountant) reportStores(id ident.Project) {
+func (o accountant) reportUsage(id ident.Project) {
 	q := o.quota(id)
 	o.mu.Lock()
 	defer o.mu.Unlock()
