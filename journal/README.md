@@ -175,6 +175,9 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 | C | The Go client |
 | D | Commands that remove, clone, freeze and repair |
 | E | Membership: joins, drains, stops and the planner |
+| F | The mount and the Go client, as testers of 0.4.0 found them |
+| H | The SMB and NFS gateways |
+| I | Import and export |
 | J | The journal and its disks |
 | K | A mount's processes, and calls that outlive them or their callers |
 | L | Locks, and files that are held open |
@@ -182,7 +185,12 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 | N | Names and folders |
 | O | Operators' commands, such as salvage, restore and import |
 | P | Projects and policies |
+| Q | Quotas, vendors, slowings and the audit log |
+| R | Backup, restore, salvage and earlier releases |
 | S | Permissions and credentials |
 | T | Tiering: flushes, compaction and caches |
 | U | Limits of the kernel and of FUSE |
+| V | Stalls of the cluster, and its alerts |
 | W | Immutable files |
+| X | Faults that the journal or a page had admitted without listing them |
+| Y | Promises and checks that had been eased |

@@ -1,4 +1,4 @@
-# C13: after nodes join one by one, cached files are slow in an outage of the bucket
+# T24: after nodes join one by one, cached files are slow in an outage of the bucket
 
 **Found by** a tester, a model.
 
