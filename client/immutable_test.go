@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -131,4 +132,18 @@ func TestTheFileOfASilentMakerIsPublishedOnlyOnRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAChmodDoesNotPublishTheOpenFileOfAMakerThatIsCutOff(t *testing.T) {
+	knownbug.Open(t, "F24", "write published/wood: operation not permitted")
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		file := startTexture(t, a, 0o644)
+		cluster.Cut("a")
+		time.Sleep(15 * time.Second)
+		expect(t, b.Chmod("published/wood", 0o444), nil)
+		cluster.Heal("a")
+		if _, err := file.Write([]byte("the rest")); err != nil {
+			t.Error("the maker cannot go on:", err)
+		}
+	})
 }

@@ -1,4 +1,4 @@
-# Y4: after a mount by hand had ended, frames went to the worker's own disk
+# Y4: after a mount by hand had ended, frames went to the worker's own disk (open in part)
 
 **Found by** a reviewer of the documents, a model. X4 is the same for a folder that was not empty.
 
@@ -10,4 +10,6 @@
 
 **Cost.** After a mount by root outside the temporary folders, `rmdir` needs `chattr -i` first. Any other mount point loses its write permission.
 
-**Test.** `cli.TestScripts/fstab`.
+**What is open.** A mount by hand on a folder that has files only warns, so jobs can still write there once it has ended. Such a folder may have been named by mistake, and protection would make all that is in it immutable.
+
+**Test.** `cli.TestScripts/fstab`, and for the open part `mount.TestAMountByHandProtectsAFolderThatHasFiles`, marked as expected to fail.

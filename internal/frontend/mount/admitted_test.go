@@ -76,3 +76,16 @@ func TestAProgramNamedDFGetsNoOldAttributesInACut(t *testing.T) {
 	must(t, err)
 	wantEqual(t, "the root's mode", string(mode), "711")
 }
+
+func TestAMountByHandProtectsAFolderThatHasFiles(t *testing.T) {
+	knownbug.Open(t, "Y4", "<nil>, want permission denied")
+	needRoot(t)
+	needCluster(t)
+	bare := folder{t: t, root: openTempDir(t)}
+	bare.write("leftover", "")
+	must(t, exec.Command(program, "mount", bare.root, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
+		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", cluster.CredentialFile(creds.Client)).Run())
+	must(t, unix.Unmount(bare.root, unix.MNT_DETACH))
+	local := int(bare.open(".", unix.O_PATH).Fd())
+	wantError(t, as(present, present, nil, func() error { return unix.Mkdirat(local, "frames", 0o755) }), os.ErrPermission)
+}

@@ -56,8 +56,12 @@ func TestAnACLWithoutWritePermissionPublishesAFile(t *testing.T) {
 
 // mountedBy returns the folder as a mount of an earlier release shows it.
 func (f folder) mountedBy(t *testing.T, cluster *devcluster.Cluster, release level.Level) folder {
+	return f.mountedByProgram(t, cluster, devtest.ReleasedBinary(t, release))
+}
+
+func (f folder) mountedByProgram(t *testing.T, cluster *devcluster.Cluster, binary string) folder {
 	dir := openTempDir(t)
-	said, err := exec.Command(devtest.ReleasedBinary(t, release), "mount", dir, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
+	said, err := exec.Command(binary, "mount", dir, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
 		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", cluster.CredentialFile(creds.Client)).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, said)
@@ -127,4 +131,37 @@ func TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease(t *test
 	a.stat("published/wood")
 	shoal("immutable", "/published", "--when-read-only")
 	add(t, made, "second half")
+}
+
+func TestAChmodOnAMountOfTheOldestReleaseDoesNotPublishAnOpenFile(t *testing.T) {
+	knownbug.OnRequest(t, "F24") // It builds that release.
+	needRoot(t)
+	a, _ := twoMounts(t)
+	a.makeImmutable(".", "--when-read-only")
+	made := a.mountedBy(t, cluster, level.Oldest).open("wood", os.O_WRONLY|os.O_CREATE)
+	add(t, made, "first half")
+	must(t, made.Chmod(0o444))
+	add(t, made, "second half")
+}
+
+func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
+	knownbug.OnRequest(t, "F25") // It builds the previous release.
+	needRoot(t)
+	a, _ := twoMounts(t)
+	a.makeImmutable(".", "--when-read-only")
+	installed := devtest.ReleasedBinary(t, level.Previous)
+	b := a.mountedByProgram(t, cluster, installed)
+	must(t, unix.Mknod(b.path("by mknod"), unix.S_IFREG|0o644, 0))
+	made := map[string]*os.File{}
+	for _, name := range []string{"by mknod", "by open"} {
+		made[name] = b.open(name, os.O_WRONLY|os.O_CREATE)
+		add(t, made[name], "bytes")
+		must(t, made[name].Chmod(0o444))
+	}
+	must(t, exec.Command("install", program, installed).Run())
+	must(t, exec.Command(program, "remount", filepath.Dir(b.root)).Run())
+	for name, file := range made {
+		closeFully(t, file, a, name)
+		wantEqual(t, "whether the file "+name+" is immutable", a.isImmutable(name), true)
+	}
 }
