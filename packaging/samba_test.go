@@ -92,6 +92,75 @@ func TestSambaTellsApartTwoOpenFilesThatHaveHadOnePath(t *testing.T) {
 	must(t, worker.holds("take/frame", "farm"))
 }
 
+func TestSambaSparesAFilePublishedFromAFolderThatItsClientViews(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, errors.Join(os.Mkdir(worker.path("stage"), 0o755), os.Mkdir(worker.path("pub"), 0o755)))
+	must(t, errors.Join(worker.write("stage/x", "new"), worker.write("pub/x", "old")))
+	artist.open("stage/x", smbRead)
+	old := artist.open("pub/x", smbAll)
+	must(t, errors.Join(artist.remove("pub/x"), worker.rename("stage/x", "pub/x"), old.close(), worker.holds("pub/x", "new")))
+
+	must(t, worker.write("stage/x", "newer"))
+	artist.open("stage/x", smbRead)
+	old = artist.open("pub/x", smbAll)
+	must(t, worker.rename("stage/x", "pub/x"))
+	t.Log("the rename gave", old.rename("final", true))
+	must(t, worker.holds("pub/x", "newer"))
+}
+
+func TestSambaLinksOnlyTheFileThatItsClientMeans(t *testing.T) {
+	knownbug.Open(t, "H24", "a replaced file was linked")
+	worker, artist := withSamba(t)
+	must(t, worker.write("frame", "artist"))
+	frame := artist.open("frame", smbAll)
+	link := func(to string) error {
+		return frame.set(11, pack(little, [16]byte{}, uint32(len(wide(to))), wide(to), [4]byte{}))
+	}
+	must(t, errors.Join(link("first"), worker.holds("first", "artist"), os.Remove(worker.path("first")), worker.publish("frame", "farm")))
+	if link("second") == nil {
+		t.Error("a replaced file was linked")
+	}
+	artist.open("frame", smbRead)
+	if link("third") == nil {
+		t.Error("a replaced file was linked while its successor was open")
+	}
+}
+
+func TestSambaRemovesALinkWhoseNameAReplacedFileHadElsewhere(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, errors.Join(os.Mkdir(worker.path("one"), 0o755), worker.write("one/x", "old"), worker.write("v1", ""), os.Symlink("v1", worker.path("x"))))
+	artist.open("one/x", smbRead)
+	must(t, errors.Join(worker.write("next", "new"), worker.rename("next", "one/x"), artist.remove("x")))
+	if _, err := os.Lstat(worker.path("x")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the link is not gone: %v", err)
+	}
+}
+
+func TestSambaSparesALinkPublishedInPlaceOfAnOpenFile(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, errors.Join(worker.write("removed", "old"), worker.write("renamed", "old"), worker.write("v2", "new")))
+	removed, renamed := artist.open("removed", smbRead), artist.open("renamed", smbAll)
+	must(t, artist.remove("removed"))
+	for _, name := range []string{"removed", "renamed"} {
+		must(t, errors.Join(worker.rename(name, name+".v1"), os.Symlink("v2", worker.path(name))))
+	}
+	t.Log("the close and the rename gave", removed.close(), renamed.rename("final", true))
+	must(t, errors.Join(worker.holds("removed", "new"), worker.holds("renamed", "new")))
+}
+
+func TestSambaSparesALinkPublishedInPlaceOfAnOpenLink(t *testing.T) {
+	if isAtLeast(t, 4, 22, "smbd", "--version") {
+		t.Skip("these releases open links differently: see H22")
+	}
+	knownbug.Open(t, "H1", errLost.Error())
+	worker, artist := withSamba(t)
+	must(t, errors.Join(worker.write("v1", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
+	latest := artist.open("latest", smbAll)
+	must(t, errors.Join(os.Symlink("v2", worker.path("next")), worker.rename("next", "latest")))
+	t.Log("the rename gave", latest.rename("final", true))
+	must(t, worker.holds("latest", "new"))
+}
+
 func TestSambaStillRemovesAndRenamesEveryKindOfFile(t *testing.T) {
 	worker, artist := withSamba(t)
 	must(t, errors.Join(os.Mkdir(worker.path("folder"), 0o755), os.Mkdir(worker.path("other"), 0o755), os.Symlink("other/file", worker.path("link"))))

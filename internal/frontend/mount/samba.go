@@ -46,6 +46,10 @@ func (s *services) meantAt(r *request, at place) (meantFile, error) {
 	if err != nil || unseen != nil {
 		return meantFile{}, err
 	}
+	open, surelyHere, err := s.openIn(r, at.dir.ino, open)
+	if err != nil {
+		return meantFile{}, err
+	}
 	if i := slices.IndexFunc(open, func(f thread.OpenFile) bool { return f.Ino == uint64(found.Ino) }); i >= 0 {
 		for _, f := range open {
 			if f.Folder == open[i].Folder && f.Ino != open[i].Ino {
@@ -67,10 +71,45 @@ func (s *services) meantAt(r *request, at place) (meantFile, error) {
 			return meant, nil
 		}
 	}
-	if found.Type == unix.S_IFLNK { // Samba has opened what that leads to.
+	if found.Type == unix.S_IFLNK && !surelyHere { // Samba has opened what that leads to.
 		return meantFile{ino: found.Ino}, nil
 	}
 	return meant, nil
+}
+
+// openIn leaves out the files whose paths lead to another folder than dir, and reports whether any is known to lead to dir.
+// It follows them from the top of the share, which is Samba's working directory.
+func (s *services) openIn(r *request, dir ident.Ino, open []thread.OpenFile) (kept []thread.OpenFile, surely bool, err error) {
+	share, top, known := r.Thread().WorkingFolder(s.conn.Device())
+	folders := map[string]ident.Ino{} // so that the files of one folder stay or go together
+	for _, f := range open {
+		below, inShare := strings.CutPrefix(f.Folder, share)
+		if !known || !inShare {
+			kept = append(kept, f)
+			continue
+		}
+		if _, followed := folders[below]; !followed {
+			if folders[below], err = s.folderBelow(r, ident.Ino(top), below); err != nil {
+				return nil, false, err
+			}
+		}
+		if folders[below] == dir {
+			kept, surely = append(kept, f), true
+		}
+	}
+	return kept, surely, nil
+}
+
+// folderBelow returns zero if the path leads to no folder.
+func (s *services) folderBelow(r *request, dir ident.Ino, path string) (ident.Ino, error) {
+	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
+		found, err := s.client.Lookup(r.Context(), dir, name)
+		if err != nil || found.Ino == 0 || found.Type != unix.S_IFDIR {
+			return 0, err
+		}
+		dir = found.Ino
+	}
+	return dir, nil
 }
 
 // only returns the inode to which a change is confined, given another such condition or zero.

@@ -29,6 +29,7 @@ func (id ID) Runs(program string) bool {
 // OpenFile is what a descriptor leads to.
 type OpenFile struct {
 	Folder string // as the kernel last knew it
+	Name   string
 	Ino    uint64
 }
 
@@ -49,13 +50,25 @@ func (id ID) OpenAs(device uint64, name string) ([]OpenFile, error) {
 		if base != name && base+" (deleted)" != name {
 			continue
 		}
-		var stat unix.Statx_t
-		err = unix.Statx(unix.AT_FDCWD, table+fd.Name(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-		if err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == device {
-			files = append(files, OpenFile{folder, stat.Ino})
+		if ino, ok := inodeOn(device, table+fd.Name()); ok {
+			files = append(files, OpenFile{folder, base, ino})
 		}
 	}
 	return files, nil
+}
+
+// WorkingFolder returns the path, with a final slash, and the inode of the thread's working directory, if that is on the device.
+func (id ID) WorkingFolder(device uint64) (folder string, ino uint64, ok bool) {
+	folder, err := id.link("cwd")
+	ino, ok = inodeOn(device, fmt.Sprint("/proc/", id, "/cwd"))
+	return strings.TrimSuffix(folder, "/") + "/", ino, ok && err == nil
+}
+
+// inodeOn sends no request to the file system.
+func inodeOn(device uint64, file string) (ino uint64, ok bool) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, file, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == device
 }
 
 // LooksWhereItLists reports whether a thread that waits for a reply is known to be examining a name through a descriptor
