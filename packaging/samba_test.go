@@ -109,7 +109,6 @@ func TestSambaSparesAFilePublishedFromAFolderThatItsClientViews(t *testing.T) {
 }
 
 func TestSambaLinksOnlyTheFileThatItsClientMeans(t *testing.T) {
-	knownbug.Open(t, "H24", "a replaced file was linked")
 	worker, artist := withSamba(t)
 	must(t, worker.write("frame", "artist"))
 	frame := artist.open("frame", smbAll)

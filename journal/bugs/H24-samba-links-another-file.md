@@ -6,6 +6,8 @@
 
 **Cause.** Samba links by the path that it remembers. By reading, it used to refuse because its file had no links, which the fix of [H5](H5-samba-misses-a-republished-file.md) hides.
 
-**It is open.** The fix to try is that Samba may link only a file that it has open, and whose path none of its other open files has had.
+**Fix.** Samba may link only a file that it has open, and whose path none of its other open files has had (`checkMeantLink`).
 
-**Test.** `packaging.TestSambaLinksOnlyTheFileThatItsClientMeans` is marked.
+**Cost.** Every hard link reads one link in `/proc`, and Samba's make two calls for each descriptor. Samba can no longer make a hard link to a symbolic link that it has followed. This was reasoned, and not measured.
+
+**Test.** `packaging.TestSambaLinksOnlyTheFileThatItsClientMeans`.

@@ -68,6 +68,9 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 		return fs.refuseStandIn(r, ino)
 	}
 	defer fs.Forget(n.id, 1)
+	if err := fs.checkMeantLink(r, ino); err != nil {
+		return err
+	}
 	if err := fs.checkSquashedLink(r, n); err != nil {
 		return err
 	}

@@ -112,6 +112,25 @@ func (s *services) folderBelow(r *request, dir ident.Ino, path string) (ident.In
 	return dir, nil
 }
 
+// checkMeantLink refuses Samba a hard link to a file that it does not have open, or whose path another open file has had.
+func (s *services) checkMeantLink(r *request, ino ident.Ino) error {
+	if !isSamba(r) {
+		return nil
+	}
+	if open, unseen := r.Thread().OpenOn(s.conn.Device()); unseen == nil {
+		i := slices.IndexFunc(open, func(f thread.OpenFile) bool { return f.Ino == uint64(ino) })
+		if i < 0 {
+			return unix.ENOENT
+		}
+		for _, f := range open {
+			if f.Folder == open[i].Folder && f.Name == open[i].Name && f.Ino != open[i].Ino {
+				return unix.EBUSY
+			}
+		}
+	}
+	return nil
+}
+
 // only returns the inode to which a change is confined, given another such condition or zero.
 func (m meantFile) only(other ident.Ino) (ident.Ino, error) {
 	if m.ino != 0 && other != 0 && m.ino != other {

@@ -35,6 +35,15 @@ type OpenFile struct {
 
 // OpenAs returns the files of a device that the thread has open under a name, in any folder, though they may have lost it since.
 func (id ID) OpenAs(device uint64, name string) ([]OpenFile, error) {
+	return id.openFiles(device, func(base string) bool { return base == name || base+" (deleted)" == name })
+}
+
+// OpenOn returns all the files of a device that the thread has open.
+func (id ID) OpenOn(device uint64) ([]OpenFile, error) {
+	return id.openFiles(device, func(string) bool { return true })
+}
+
+func (id ID) openFiles(device uint64, wanted func(name string) bool) ([]OpenFile, error) {
 	table := fmt.Sprint("/proc/", id, "/fd/")
 	descriptors, err := os.ReadDir(table)
 	if err != nil {
@@ -47,7 +56,7 @@ func (id ID) OpenAs(device uint64, name string) ([]OpenFile, error) {
 			return nil, err
 		}
 		folder, base := path.Split(file)
-		if base != name && base+" (deleted)" != name {
+		if !wanted(base) {
 			continue
 		}
 		if ino, ok := inodeOn(device, table+fd.Name()); ok {
