@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -203,8 +204,14 @@ func TestAppendsOfEveryKindStayWhole(t *testing.T) {
 	wantWholeRecords(a, b, "parts", os.O_APPEND, 3000, 30, func(file *os.File, record []byte) (int, error) {
 		return unix.Writev(int(file.Fd()), slices.Collect(slices.Chunk(record, 10)))
 	})
-	wantWholeRecords(a, b, "flag of AIO", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
-		return asyncWays["AIO"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+	// Such a call is unseen only if a rival's append raises the kernel's size within io_submit, so that it no longer extends the file.
+	var unseen atomic.Int32
+	wantWholeUnseenRecords(a, b, "flag of AIO", 0, 10, 100, func(file *os.File, record []byte) (int, error) {
+		written, err := asyncWays["AIO"].do(asyncCall{fd: file.Fd(), buffer: record, flags: unix.RWF_APPEND})
+		if errors.Is(err, unix.EINTR) && unseen.Add(1) > 3 {
+			err = errors.New("too many are refused")
+		}
+		return written, err
 	})
 	for name, way := range asyncWays {
 		const size, count = 4<<20 + 100, 3
