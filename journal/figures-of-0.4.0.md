@@ -1,5 +1,7 @@
 # Figures of release 0.4.0
 
+Release 0.4.0 is eeab5a3f. The later commits that this page names are in the history only as one, e2f03edb.
+
 These are all the runs on one machine behind [the performance page](../docs/internals/performance.md), which has the commands. Each batch had a fresh virtual machine of 32 EPYC cores and 128 GiB, with Linux 6.18 and 79 GB free on ext4.
 Each run had a new cluster. "Host" is how many processor-seconds the machine waited for its host. No run failed a gate.
 

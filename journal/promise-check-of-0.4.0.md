@@ -1,5 +1,7 @@
 # An outside check of the promises of 0.4.0
 
+Release 0.4.0 is eeab5a3f. The later commits that this page names are in the history only as one, e2f03edb.
+
 A tester, a model that had written none of Shoal, listed what the manual and the reference promise. It recorded what real clients sent and got back while nodes failed under load, and judged that record.
 The checker is a separate program that shares no code with `shoal check`, and is not in this repository. An earlier tester, also a model, wrote its judges of plain POSIX calls.
 
@@ -79,7 +81,7 @@ It ran once, on commit 9eea6c18, and took 19 minutes. It found no violation in 2
 
 The check did not reach salvage, the autoscaler, the snapshots' schedule and `diff`, shared imports, expired or revoked credentials, gateways, drifting clocks, real disks or a real S3.
 
-## A repeat on the released code
+## A repeat after two more fixes
 
 Two small fixes followed that run, so the same script ran on 07a64887, with seed 7001. Plain calls passed, with 901,931 calls and 20 faults.
 **The new features' run had one violation** in 375,720 calls and 29 faults: a rename gave EISDIR, unlike its twin on a local disk. That is the error of [N7](../docs/reference/known-issues.md), but this load makes one change at a time, so it may be another bug.

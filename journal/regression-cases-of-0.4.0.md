@@ -1,5 +1,7 @@
 # What the regression cases gave on release 0.4.0
 
+Release 0.4.0 is eeab5a3f. The later commits that this page names are in the history only as one, e2f03edb.
+
 Testers of earlier releases, all models, left a script or a Go test for nearly every bug that they found. The scripts are kept outside the repository.
 Each starts real processes, and judges the result by itself. A model ran them again for this release, on Linux 7.3, with up to twelve at a time on six cores of a busy machine.
 

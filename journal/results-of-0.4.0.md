@@ -1,5 +1,7 @@
 # What the checks gave on release 0.4.0
 
+Release 0.4.0 is eeab5a3f. The later commits that this page names are in the history only as one, e2f03edb.
+
 [The page on testing](../docs/internals/testing.md) says what each check does. These are all the runs that one tester, a model, made before the release. [The simulator's sweeps](seed-sweeps.md) and [an outside check of the promises](promise-check-of-0.4.0.md) have pages of their own.
 
 All ran on one virtual machine with Linux 7.3, on a flat network. A soak had five cores, and everything else shared three more. Other work kept the rest of its 32 cores and its one disk busy.

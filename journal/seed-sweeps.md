@@ -1,5 +1,7 @@
 # Sweeps of new seeds before 0.4.0
 
+Release 0.4.0 is eeab5a3f. The later commits that this page names are in the history only as one, e2f03edb.
+
 ## Three failures on record
 
 | Seed | What showed | What was wrong |

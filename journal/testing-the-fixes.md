@@ -1,0 +1,29 @@
+# What testers found in the fixes of 0.4.0's bugs
+
+## The problem
+About ninety bugs were fixed side by side, each with a test and a rerun of the script that had shown it. Those show that a fix mends its example. They do not show what else it breaks.
+
+## What we tried
+Three testers, all models, first tried the unfixed code for under an hour each, and found 24 more bugs. Others then read one group of fixes each, and tried to break it on real processes beside 0.4.0.
+
+| Fixes | Finds | Of those, new or worse than in 0.4.0 |
+| --- | --- | --- |
+| The mount and the Go client | 8 | 6 |
+| Import, export, `rm`, `clone`, backup and salvage | 9 | 7 |
+| Failover, quotas, renames and running programs | 3 | 3 |
+
+No test of the project had noticed any of them.
+
+## What the regressions had in common
+- **A rule moved from the client to the owner, and forgot the old clients.** An old mount does not say that it still makes a file, so the owner took it for dead.
+- **A refusal that needs a proof can wait for ever.** The [quota's bank](bugs/Q1-racers-for-the-last-room-are-refused.md) hung twice, each time because one shard never took part in the proof.
+- **A new wait widens an old window.** A rename that waits for other mounts kept its own kernel behind for that long.
+- **A safer default reaches further than its folder.** Protecting the files beneath a mount point also froze their other names.
+
+## What we chose
+Every group of fixes gets such a tester, who runs each script on the last release too. That tells a regression from an old bug at once.
+
+## Seen once, and not traced
+- A rename gave EISDIR where a local disk gave ENOTEMPTY, in [a check of 0.4.0](promise-check-of-0.4.0.md). Three new seeds of that check did not repeat it. By reading, the owner gives EISDIR for a file that is moved onto a folder above it, and only the kernel's own check gives ENOTEMPTY. We do not know that this was the call.
+- `umount` gave EBUSY in `TestUnbackedPagesGoBeforeTheirLeaseOnlyByTheRule`, with twenty tests in one process. Another test's fork may have had the descriptor, which is why [each test has its own process](test-queue.md).
+- Overwrites waited 17 s in an outage of the bucket with a paused node. The journals may have been full.
