@@ -11,6 +11,7 @@ Three testers, all models, first tried the unfixed code for under an hour each, 
 | The mount and the Go client | 8 | 6 |
 | Import, export, `rm`, `clone`, backup and salvage | 9 | 7 |
 | Failover, quotas, renames and running programs | 3 | 3 |
+| The gateways, and mappings of paused workers | 5 | 3 |
 
 No test of the project had noticed any of them.
 

@@ -12,4 +12,4 @@
 
 **What is left.** The lossy link. Such a node costs time, and no answer is wrong. The planner's floor is high on purpose: a node's own flushes fill its link and delay its pulses, and a wrong verdict would move shards just when the bucket has least to spare.
 
-**Test.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`. The simulated network has no loss short of a cut, so the lossy link has no test.
+**Test.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`. The simulated network has no loss short of a cut, so the marked `TestANodeWhoseLinkLosesSomePacketsIsNamed` stands in for it with the delays of retransmissions.

@@ -56,20 +56,36 @@ func TestOnlyTheNamedFailureIsAccepted(t *testing.T) {
 	}
 }
 
-func TestEachMarkHasItsKnownIssue(t *testing.T) {
-	root := os.DirFS("../../..")
-	issues, err := fs.ReadFile(root, "docs/reference/known-issues.md")
+// idsIn returns the ids that a pattern finds in a page, with commas between them.
+func idsIn(t *testing.T, page, pattern string) map[string]bool {
+	text, err := os.ReadFile("../../../" + page)
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := map[string]bool{}
-	for _, row := range regexp.MustCompile(`(?m)^### ([^:]*):`).FindAllStringSubmatch(string(issues), -1) {
+	ids := map[string]bool{}
+	for _, row := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
 		for id := range strings.SplitSeq(row[1], ", ") {
-			listed[id] = true
+			ids[id] = true
 		}
 	}
+	return ids
+}
+
+func knownIssues(t *testing.T) map[string]bool {
+	return idsIn(t, "docs/reference/known-issues.md", `(?m)^### ([^:]*):`)
+}
+
+func TestEachKnownIssueHasItsLineInTheReadme(t *testing.T) {
+	listed, lines := knownIssues(t), idsIn(t, "README.md", `(?m)^- \[([\w, ]+)\]\(docs/reference/known-issues\.md#`)
+	if !maps.Equal(listed, lines) {
+		t.Errorf("the known issues list %v, and the README %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(lines)))
+	}
+}
+
+func TestEachMarkHasItsKnownIssue(t *testing.T) {
+	root, listed := os.DirFS("../../.."), knownIssues(t)
 	marked, mark := map[string]bool{}, regexp.MustCompile(`knownbug\.\w+\(t, "(\w+)"[,)]`)
-	err = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -38,6 +39,24 @@ func TestANodeWithASlightlySlowRouteToTheBucketIsNamed(t *testing.T) {
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
 		w.SlowBucket("n1", 500*time.Millisecond)
 		time.Sleep(20 * time.Second)
+		w.wantProblem("n1")
+	})
+}
+
+// TCP turns lost packets into delays. Here a fifth of what the node is sent waits for a retransmission.
+func TestANodeWhoseLinkLosesSomePacketsIsNamed(t *testing.T) {
+	knownbug.Open(t, "E8", "no problem says")
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
+		for tick := range 100 {
+			delay := time.Duration(0)
+			if tick%5 == 0 {
+				delay = 200 * time.Millisecond
+			}
+			for _, peer := range w.Names(simcluster.AllNodes) {
+				w.Net.SetLinkDelay(string(peer), "n1", delay, delay)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
 		w.wantProblem("n1")
 	})
 }
