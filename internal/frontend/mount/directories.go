@@ -186,6 +186,10 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
 	expectAt(fs.client, from.slot(), source.node)
 	expectAt(fs.client, to.slot(), target.node)
+	defer fs.beginDeparture(source.node, dir, newDir)()
+	if op.Exchange {
+		defer fs.beginDeparture(target.node, newDir, dir)()
+	}
 	err = fs.changeNames(r, func() error {
 		victim := target
 		if op.Exchange || op.NoReplace {

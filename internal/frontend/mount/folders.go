@@ -38,6 +38,7 @@ type placement struct {
 	dead      bool               // this mount has removed it, so the kernel lets nobody in again (S_DEAD)
 
 	movedHere bool           // a change of this mount to its name is under way
+	leaving   *departure     // or nil
 	pathLease fsclient.Lease // under which the place was last found right
 	following *following
 }

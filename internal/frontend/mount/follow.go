@@ -93,6 +93,10 @@ func (ns *names) awaitParent(r *request, n *node, attr *fsop.Attr) (bool, error)
 	if err := ns.awaitLapsedNames(r.Context(), n.ino); err != nil {
 		return false, err
 	}
+	departed, err := ns.awaitDeparture(r, n, attr.Parent)
+	if err != nil {
+		return false, err
+	}
 	worst, err := ns.awaitPlace(r, n, attr.Parent)
 	for above := range ns.above(n) {
 		if worst == misplaced || err != nil {
@@ -102,7 +106,7 @@ func (ns *names) awaitParent(r *request, n *node, attr *fsop.Attr) (bool, error)
 		next, err = ns.awaitPlace(r, above, 0)
 		worst = min(worst, next)
 	}
-	return worst == inPlace, err
+	return departed && worst == inPlace, err
 }
 
 // standing says how true the kernel's place for a directory is.

@@ -96,3 +96,24 @@ func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMountThatMovesAFolderGivesNoOldParentOnceAnotherHasSeenTheMove(t *testing.T) {
+	a, b := twoMounts(t)
+	for round := range 30 {
+		from, to := fmt.Sprint("old", round), fmt.Sprint("new", round)
+		a.mkdirs(from, to, from+"/shot")
+		want := a.stat(to).Ino
+		inside := a.enter(from + "/shot")
+		b.enter(from + "/shot")
+		var renamer errgroup.Group
+		renamer.Go(func() error { return a.rename(from+"/shot", to+"/shot") })
+		for began := time.Now(); b.stat(to).Nlink == 2; {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the move does not show:", renamer.Wait())
+			}
+		}
+		var parent unix.Stat_t
+		must(t, errors.Join(unix.Fstatat(int(inside.Fd()), "..", &parent, 0), renamer.Wait()))
+		wantEqual(t, "the parent", parent.Ino, want)
+	}
+}
