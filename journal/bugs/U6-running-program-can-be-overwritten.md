@@ -22,4 +22,4 @@ The Go client, and a truncation by name, ask only about executable files and tak
 
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail.
 
-**Cost.** Five methods, of which three need level 5. A mount's first start of a program takes two round trips. Each open for writing of a file that exists takes one, which also waits for the mounts that have run it since the last such open. So does the create of an executable file. None takes a commit. These were counted, and not timed.
+**Cost.** Five methods, of which three need level 5. A mount's first start of a program takes three round trips. Each open for writing of a file that exists takes one, which also waits for the mounts that have run it since the last such open. So does the create of an executable file. None takes a commit. These were counted, and not timed.

@@ -114,9 +114,6 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 		n.storer = user
 	}
 	h.saveLost()
-	if side := h.party(); side != nil {
-		side.members = append(side.members, h)
-	}
 	fs.countHandle(h, 1)
 	fs.handles.put(id, h)
 }

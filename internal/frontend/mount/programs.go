@@ -30,7 +30,7 @@ type program struct {
 	runLeases uint64 // It counts the runners' leases that have begun or ended.
 }
 
-// party is the handles on one side that are not being released.
+// party is the handles on one side that are not being released. One that is bound to be refused never joins, so it refuses nobody.
 type party struct {
 	members []*handle
 	lease   *fsclient.Tenure // or nil
@@ -50,6 +50,14 @@ func (h *handle) party() *party {
 		return &h.node.writers
 	}
 	return nil
+}
+
+func (h *handle) joinParty() {
+	if p := h.party(); p != nil {
+		h.node.mu.Lock()
+		defer h.node.mu.Unlock()
+		p.members = append(p.members, h)
+	}
 }
 
 // leaveParty comes before a handle is taken away, since a roll call waits for no more than that.
@@ -113,26 +121,46 @@ func (p *programs) admit(r *request, h *handle) error {
 	case err != nil:
 		return err
 	case h.runs():
-		return p.admitRunner(ctx, n)
+		return p.admitRunner(ctx, h)
 	case r.Op() != fusedev.Open && h.flags&openedByMaker != 0:
-		if n.lastAttr().Mode&0o111 == 0 { // The watch takes the lease if the file stays open, and so does a chmod.
+		if h.joinParty(); n.lastAttr().Mode&0o111 == 0 { // The watch takes the lease if the file stays open, and so does a chmod.
 			return nil
 		}
+		return p.cover(ctx, n)
 	case !known || !h.writes():
+		h.joinParty()
 		return p.client.CheckNotRun(ctx, new(n.lastAttr()))
-	default:
-		lease, err := p.client.BeginWriting(ctx, n.ino)
-		if err != nil {
+	}
+	return p.admitWriter(ctx, h)
+}
+
+func (p *programs) admitWriter(ctx context.Context, h *handle) error {
+	n := h.node
+	lease, err := p.client.BeginWriting(ctx, n.ino)
+	if err != nil {
+		return err
+	}
+	if h.joinParty(); lease.Standing() == nil { // a starter's roll call may have missed the handle
+		if lease, err = p.client.BeginWriting(ctx, n.ino); err != nil {
 			return err
 		}
-		n.mu.Lock()
-		n.setLease(&n.writers, lease.Standing())
-		n.mu.Unlock()
 	}
+	n.mu.Lock()
+	n.setLease(&n.writers, lease.Standing())
+	n.mu.Unlock()
 	return p.cover(ctx, n)
 }
 
-func (p *programs) admitRunner(ctx context.Context, n *node) error {
+func (p *programs) admitRunner(ctx context.Context, h *handle) error {
+	n := h.node
+	n.mu.Lock()
+	unwritten := n.unwritten
+	if n.mu.Unlock(); !unwritten && p.knowsWriters() {
+		if err := p.client.CheckNotWritten(ctx, n.ino); err != nil {
+			return err
+		}
+	}
+	h.joinParty()
 	if err := p.cover(ctx, n); err != nil || !p.knowsWriters() {
 		return err
 	}

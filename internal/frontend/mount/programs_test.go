@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -82,6 +83,41 @@ func TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted(t *testing.T)
 		wantError(t, refusal, unix.ETXTBSY)
 		must(t, run())
 	}
+}
+
+// wantNoKnockOn repeats a call that must work while another is being refused again and again.
+func wantNoKnockOn(t *testing.T, refused, allowed func() error) {
+	t.Helper()
+	var done atomic.Bool
+	var loser errgroup.Group
+	loser.Go(func() error {
+		for !done.Load() {
+			if err := refused(); !errors.Is(err, unix.ETXTBSY) {
+				return errors.Join(errors.New("a call did not fail with ETXTBSY"), err)
+			}
+		}
+		return nil
+	})
+	var err error
+	for round := 0; round < 100 && err == nil; round++ {
+		err = allowed()
+	}
+	done.Store(true)
+	must(t, errors.Join(err, loser.Wait()))
+}
+
+func TestARefusedWriterRefusesNoStart(t *testing.T) {
+	a, b := twoMounts(t)
+	a.install("sleep")
+	b.start("sleep")
+	wantNoKnockOn(t, func() error { return a.create("sleep", 0) }, func() error { return exec.Command(b.path("sleep"), "0").Run() })
+}
+
+func TestARefusedStartRefusesNoWriter(t *testing.T) {
+	a, b := twoMounts(t)
+	a.install("sleep")
+	a.open("sleep", os.O_WRONLY)
+	wantNoKnockOn(t, func() error { return exec.Command(b.path("sleep"), "0").Run() }, func() error { return a.create("sleep", 0) })
 }
 
 func TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten(t *testing.T) {

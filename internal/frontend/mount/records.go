@@ -175,6 +175,7 @@ func (fs *fileSystem) restore() {
 			continue
 		}
 		h := fs.newHandle(n, record, r)
+		h.joinParty()
 		h.lost = uint64(r.Lost)
 		if h.saveLost(); h.isFinal() {
 			n.tooSmall, n.tooLarge, n.clear = false, false, true
