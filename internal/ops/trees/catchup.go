@@ -107,6 +107,19 @@ func (c *cloning) gather(ctx context.Context, folders []*folder) error {
 	return err
 }
 
+// askWhetherMade learns whether a folder that was met after the walk is newer than its parent's last answer. One that passed
+// for old would cost another round, which could meet the next.
+func (c *cloning) askWhetherMade(ctx context.Context, f *folder) error {
+	if !f.fromBirth {
+		return nil
+	}
+	now, err := c.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: f.parent.from.Ino, Since: f.parent.since})
+	if err == nil {
+		c.noteArrived(f.parent, nil, now.Made)
+	}
+	return unlessGone(err)
+}
+
 // copyReplacement clones whatever has a dropped folder's name, if a rename may have passed that on. The name then never was free.
 func (c *cloning) copyReplacement(ctx context.Context, gone *folder) error {
 	in := gone.parent
@@ -117,7 +130,7 @@ func (c *cloning) copyReplacement(ctx context.Context, gone *folder) error {
 	passedOn := now.Forgotten
 	for _, entry := range now.Entries {
 		if len(now.Made) > 0 && now.Made[0] == entry.Ino { // Both lists are in order.
-			now.Made = now.Made[1:]
+			now.Made, passedOn = now.Made[1:], passedOn && entry.Name != gone.name
 		} else if entry.Name == gone.name && entry.Ino != gone.from.Ino {
 			passedOn = true
 		}

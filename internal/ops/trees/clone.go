@@ -171,6 +171,9 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, di
 		f.in = at.dir.Ino
 	}
 	c.addFolder(f, dir)
+	if err := c.askWhetherMade(ctx, f); err != nil {
+		return err
+	}
 	err = c.each(ctx, c.source, f.path, &f.from, func(ctx context.Context, at place) error {
 		if fsop.IsPrivateName(at.Name) { // That may be this job's own work.
 			return nil

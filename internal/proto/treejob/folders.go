@@ -44,7 +44,7 @@ type ArrivalsReply struct {
 	Entries []fsop.DirEntry
 	// Made has those folders again.
 	Made []ident.Ino
-	// Forgotten is set if the owner does not remember that far back. Entries is then empty.
+	// Forgotten is set if the owner does not remember that far back. Entries then has only the latest.
 	Forgotten bool
 	// Condemned is the last job that has begun to empty it, unless it has been renamed since.
 	Condemned Ref

@@ -55,7 +55,7 @@ func (o foreman) tellArrivals(ctx context.Context, req *treejob.ArrivalsRequest)
 		}
 		reply.Forgotten = o.treeJobs.arrivals.from == 0 || req.Since+1 < o.treeJobs.arrivals.from
 		for _, a := range o.treeJobs.arrivals.latest {
-			if a.Dir == req.Folder && req.Since < a.pos && a.pos <= attr.DataVersion && !reply.Forgotten {
+			if a.Dir == req.Folder && req.Since < a.pos && a.pos <= attr.DataVersion {
 				reply.Entries = append(reply.Entries, fsop.DirEntry{Name: a.Name, Entry: a.Entry})
 				if a.made {
 					reply.Made = append(reply.Made, a.Ino)
