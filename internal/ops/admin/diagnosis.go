@@ -262,8 +262,9 @@ func (s *sight) aloneCannotStore(i int) bool {
 
 // shardWaits groups the shards that wait by what they wait for.
 func (s *sight) shardWaits() (waits []string) {
-	shards := map[string][]ident.Shard{}
+	shards, answered := map[string][]ident.Shard{}, map[ident.Volume]bool{}
 	for i := range s.nodes {
+		answered[s.Nodes[i].Volume] = s.nodes[i].Answered
 		for _, shard := range s.nodes[i].Reply.Report.Shards {
 			if s.nodes[i].Answered && shard.Waiting != "" {
 				shards[shard.Waiting] = append(shards[shard.Waiting], shard.Shard)
@@ -273,9 +274,13 @@ func (s *sight) shardWaits() (waits []string) {
 	for shard, nodes := range planner.Awaited(s.Config, s.view()) {
 		var names []string
 		for _, n := range nodes {
-			names = append(names, "node "+string(n.Name))
+			if !answered[n.Volume] { // One that answers from outside any quorum is not what is missing.
+				names = append(names, "node "+string(n.Name))
+			}
 		}
-		slices.Sort(names)
+		if slices.Sort(names); len(names) == 0 {
+			continue
+		}
 		reason := fmt.Sprintf("waiting for %s to answer; start it, or if its disk is gone for good, run shoal node lost", strings.Join(names, " or "))
 		shards[reason] = append(shards[reason], shard)
 	}

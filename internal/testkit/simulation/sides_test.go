@@ -157,6 +157,20 @@ func TestStatusNamesTheNodesThatAShardWaitsFor(t *testing.T) {
 	})
 }
 
+// The last node answers, though it is in touch with nobody. To declare it lost would destroy the only copies.
+func TestStatusNeverWaitsForANodeThatAnswers(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 3}, func(w world) {
+		for _, zone := range []simcluster.Target{"zone-b", "zone-c"} {
+			w.must(w.Destroy(w.ctx, zone))
+			time.Sleep(15 * time.Second)
+		}
+		if status := w.status(); status.UnservedShards != 3 || strings.Contains(fmt.Sprint(status.Waiting), "node n0") {
+			w.Errorf("%d shards are unserved, and status waits for %q", status.UnservedShards, status.Waiting)
+		}
+	})
+}
+
 // Zone c is marked Down, so either of the two others could seal every shard. Then zone a dies as c comes back, and one node
 // of b has died too. The side that is left weighs no more than the dead one.
 func TestTwoSoundZonesYieldToNoDeadOne(t *testing.T) {
