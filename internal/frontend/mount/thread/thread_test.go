@@ -37,9 +37,9 @@ func TestOnlySIGKILLIsFatalToATracedThread(t *testing.T) {
 		}
 		// A signal stays pending while the job is stopped, as it does in a call that waits.
 		must(t, unix.Waitid(unix.P_PID, job.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
-		must(t, job.Process.Signal(unix.SIGINT))
+		must(t, job.Process.Signal(unix.SIGTERM)) // A shell's background jobs ignore SIGINT.
 		if got := ID(job.Process.Pid).Signals(); got != want {
-			t.Errorf("traced %v: SIGINT counts as %v, want %v", traced, got, want)
+			t.Errorf("traced %v: SIGTERM counts as %v, want %v", traced, got, want)
 		}
 	}
 }
