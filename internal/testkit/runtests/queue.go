@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	// mostProcessors is the most that one test gets. A simulated cluster gains nothing from more, and its idle threads spin on them.
+	// mostProcessors is the most that one process gets. A simulated cluster gains nothing from more, and its idle threads spin on them.
 	mostProcessors = 8
 	// spreadSeconds is the work of a simulation that earns it one more processor, for its subtests.
 	spreadSeconds = 150
+	// headroom is how many processors a test of real seconds gets for each that it uses on average, since its cluster works in bursts.
+	headroom = 2.5
 
 	realTimeout    = 15 * time.Minute
 	virtualTimeout = 3 * time.Hour // the seeds need that on two processors
@@ -70,16 +72,18 @@ func (q queue) run(ctx context.Context, tests []test, done func(result)) {
 	running.Wait()
 }
 
-// share is how many processors are reserved for the test. One of real seconds gets a processor more than it uses on
-// average, since its cluster works in bursts.
+// share is how many processors are reserved for the test. A simulation gets no more than it has been seen to use.
 func (q queue) share(t test) int {
-	c := q.costs[t.id()]
+	c, known := q.costs[t.id()]
 	used := c.cpu / math.Max(c.wall, 1)
-	want := int(c.cpu/spreadSeconds) + 1
-	if t.realTime {
-		want = max(int(math.Round(used))+1, 2)
+	want := min(int(c.cpu/spreadSeconds)+1, int(math.Round(used)), mostProcessors)
+	switch {
+	case t.realTime && known:
+		want = int(math.Ceil(headroom * used))
+	case t.realTime:
+		want = 2
 	}
-	return min(want, mostProcessors, q.processors)
+	return min(max(want, 1), q.processors)
 }
 
 // expectedSeconds is how long the test will hold its share. A simulation waits for nothing but processors.
@@ -103,7 +107,7 @@ func (q queue) execute(ctx context.Context, t test, share int) result {
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "nice", "-n", fmt.Sprint(niceness), t.path, "-test.v", "-test.paniconexit0", "-test.run=^"+t.name+"$",
 		fmt.Sprint("-test.timeout=", timeout), fmt.Sprint("-test.parallel=", parallel), fmt.Sprint("-test.short=", q.short))
-	cmd.Dir, cmd.Env = t.dir, slices.Concat(os.Environ(), t.env, []string{fmt.Sprint("GOMAXPROCS=", threads)})
+	cmd.Dir, cmd.Env = t.dir, slices.Concat([]string{"GORACE=atexit_sleep_ms=0"}, os.Environ(), t.env, []string{fmt.Sprint("GOMAXPROCS=", threads)})
 	// Linux shares the processors out among sessions first, so niceness counts only within one.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: t.realTime, Setpgid: !t.realTime}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

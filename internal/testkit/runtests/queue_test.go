@@ -45,10 +45,20 @@ func TestTheLongestGoFirstAndNoneOverdrawsTheBudget(t *testing.T) {
 		tests = append(tests, fake(t, name, fmt.Sprintf("echo +%s >>%s; sleep 0.1; echo -%[1]s >>%[2]s", name, log)))
 	}
 	// Each needs two of the three processors, so they must take turns.
-	queue{processors: 3, costs: costs{"p.TestLong": {60, 6}, "p.TestMiddle": {9, 1}}}.run(t.Context(), tests, func(result) {})
+	queue{processors: 3, costs: costs{"p.TestLong": {60, 36}, "p.TestMiddle": {9, 6}}}.run(t.Context(), tests, func(result) {})
 	got, err := os.ReadFile(log)
 	if want := "+TestLong -TestLong +TestMiddle -TestMiddle +TestShort -TestShort"; strings.Join(strings.Fields(string(got)), " ") != want {
 		t.Errorf("the order is %q (%v), want %q", got, err, want)
+	}
+}
+
+func TestASharesSizeFollowsWhatTheTestUses(t *testing.T) {
+	q := queue{processors: 32, costs: costs{"p.Busy": {100, 600}, "p.Serial": {300, 310}, "p.Idle": {150, 20}, "p.Huge": {10, 200}}}
+	for name, want := range map[string][2]int{"Busy": {15, 5}, "Serial": {3, 1}, "Idle": {1, 1}, "Huge": {32, 2}, "New": {2, 1}} {
+		got := [2]int{q.share(test{&program{pkg: "p", realTime: true}, name}), q.share(test{&program{pkg: "p"}, name})}
+		if got != want {
+			t.Errorf("%s gets %v processors in real and in virtual time, want %v", name, got, want)
+		}
 	}
 }
 
