@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/client"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -112,7 +111,7 @@ func TestOnlyItsMakersCloseMakesAFileImmutable(t *testing.T) {
 	})
 }
 
-func TestTheFileOfASilentMakerIsPublishedOnlyOnRequest(t *testing.T) {
+func TestTheFileOfADeadMakerIsPublishedOnlyOnRequest(t *testing.T) {
 	for how, publish := range map[string]func(*client.FS) error{
 		"chmod":       func(tree *client.FS) error { time.Sleep(15 * time.Second); return tree.Chmod("published/wood", 0o444) },
 		"the command": func(tree *client.FS) error { return tree.MakeImmutableWhenReadOnly("published") },
@@ -125,7 +124,7 @@ func TestTheFileOfASilentMakerIsPublishedOnlyOnRequest(t *testing.T) {
 			withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
 				startTexture(t, a, 0o444)
 				time.Sleep(5 * time.Second)
-				cluster.Cut("a")
+				cluster.Net.Crash("a", true)
 				if expect(t, publish(b), nil); isImmutable(b, "published/wood") == (how == "touch") {
 					t.Errorf("the file is immutable: %v", how == "touch")
 				}
@@ -135,15 +134,24 @@ func TestTheFileOfASilentMakerIsPublishedOnlyOnRequest(t *testing.T) {
 }
 
 func TestAChmodDoesNotPublishTheOpenFileOfAMakerThatIsCutOff(t *testing.T) {
-	knownbug.Open(t, "F24", "write published/wood: operation not permitted")
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
 		file := startTexture(t, a, 0o644)
 		cluster.Cut("a")
-		time.Sleep(15 * time.Second)
-		expect(t, b.Chmod("published/wood", 0o444), nil)
-		cluster.Heal("a")
-		if _, err := file.Write([]byte("the rest")); err != nil {
-			t.Error("the maker cannot go on:", err)
+		for _, meanwhile := range []func(){
+			func() { time.Sleep(15 * time.Second) },
+			func() { time.Sleep(2 * time.Minute) },
+			func() {
+				cluster.Kill(simcluster.AllNodes)
+				cluster.Start(simcluster.AllNodes)
+				time.Sleep(150 * time.Second)
+			},
+			func() { cluster.Heal("a") },
+		} {
+			meanwhile()
+			expect(t, errors.Join(b.Chmod("published/wood", 0o444), b.MakeImmutableWhenReadOnly("published")), nil)
+		}
+		if expect(t, errors.Join(errOf(file.Write([]byte("the rest"))), file.Close()), nil); !isImmutable(b, "published/wood") {
+			t.Error("the closed file is mutable")
 		}
 	})
 }

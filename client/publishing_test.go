@@ -2,13 +2,13 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/creds"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -84,12 +84,35 @@ func TestAFileWithNoNameLeftInAFolderForPublishingStaysMutable(t *testing.T) {
 }
 
 func TestAFileStaysInPublishingIfItsOtherFolderHasJoined(t *testing.T) {
-	knownbug.Open(t, "D19", "stays mutable")
 	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, _ *client.FS) {
-		expect(t, errors.Join(a.Mkdir("pub", 0o755), a.Mkdir("work", 0o755), a.MakeImmutableWhenReadOnly("pub"), a.WriteFile("work/a", nil, 0o644),
-			a.Link("work/a", "pub/a"), a.MakeImmutableWhenReadOnly("work"), a.Remove("pub/a"), a.Chmod("work/a", 0o444)), nil)
-		if !isImmutable(a, "work/a") {
-			t.Error("the file stays mutable")
+		expect(t, errors.Join(a.Mkdir("pub", 0o755), a.Mkdir("joins", 0o755), a.Mkdir("work", 0o755), a.MakeImmutableWhenReadOnly("pub")), nil)
+		// A file is made in the first of its folders, is linked into the others, and keeps only the name with a star.
+		histories := []string{"joins* pub", "pub joins*", "joins joins* pub", "pub joins joins*", "work pub joins*", "pub work joins*",
+			"work* pub joins", "pub joins work*", "joins pub pub work*", "work* joins joins"}
+		nameOf := func(history string, i int) string {
+			return fmt.Sprint(strings.TrimSuffix(strings.Fields(history)[i], "*"), "/", history, i)
+		}
+		for _, history := range histories {
+			expect(t, a.WriteFile(nameOf(history, 0), nil, 0o644), nil)
+			for i := range strings.Fields(history)[1:] {
+				expect(t, errors.Join(a.Link(nameOf(history, 0), "work/link"), a.Rename("work/link", nameOf(history, i+1))), nil)
+			}
+		}
+		for _, folder := range []string{"joins", "joins", "pub"} {
+			expect(t, a.MakeImmutableWhenReadOnly(folder), nil)
+		}
+		for _, history := range histories {
+			var kept string
+			for i, folder := range strings.Fields(history) {
+				if strings.HasSuffix(folder, "*") {
+					kept = nameOf(history, i)
+				} else {
+					expect(t, a.Remove(nameOf(history, i)), nil)
+				}
+			}
+			if expect(t, a.Chmod(kept, 0o444), nil); isImmutable(a, kept) != strings.HasPrefix(kept, "joins/") {
+				t.Errorf("%s is immutable: %v", kept, isImmutable(a, kept))
+			}
 		}
 	})
 }

@@ -1,11 +1,21 @@
-# F22: a gateway's restart publishes a half-copied file (open)
+# F22: a gateway's restart published a half-copied file
+
+**Open** only for a copy that its workstation breaks off.
 
 **Found by** a tester, a model.
 
-**How it shows.** Ganesha was restarted while a workstation copied a file of mode 0444 into a `--when-read-only` folder. The copy failed with EIO, and 2 of its 100 MiB were immutable.
+**How it showed.** Ganesha was restarted while a workstation copied a file of mode 0444 into a `--when-read-only` folder. The copy failed with EIO, and 2 of its 100 MiB were immutable.
 
 **Cause.** The gateway is the file's maker, and closes it as it stops.
 
-**Why it is open.** [F21](F21-a-killed-maker-publishes-its-file.md) covers a gateway that dies of a signal. One that closes its files, or exits by itself, does just what a job does that has finished.
+**Fix.** We had thought that such a close looks like any other. But `strace` showed that Ganesha 4.3 first closes its listening socket, and Samba 4.17 the connection of its client.
+So the mount counts a gateway's close only while that process still has such a socket. Any other is treated as that of [a killed job](F21-a-killed-maker-publishes-its-file.md). Ganesha's threads all have one name, so the name could not tell.
 
-**Test.** `mount.TestACopyThroughAGatewayOutlastsItsRestart`, marked as expected to fail.
+Such a close is now also marked in its message. The mount used to judge by the mode that it had last seen, so it published a killed job's file that another worker had made read-only.
+
+**Cost.** A gateway's close of a new file in such a folder reads its descriptors and the table of sockets from `/proc`. That was not timed. A copy that goes on after the restart stays mutable until a `chmod` or the command.
+
+**What is left, and why.** A workstation closes the file of a killed `cp` by the same request as a finished one. Ganesha also closes the files of a workstation that has died or rebooted, and does nothing else that the mount could see.
+
+**Tests.** `packaging.TestGaneshaPublishesNoUnfinishedCopyAsItStops` and `TestSambaPublishesNoUnfinishedCopyAsItStops` run the real servers. They replace a marked test in which a plain close stood for the gateway's, and which no fix could have passed.
+`TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# F25: a file from `mknod` stays mutable if it is open during an upgrade from 0.4.0 (open)
+# F25: a file from `mknod` stayed mutable if it was open during an upgrade from 0.4.0
 
 **Found by** a tester, a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only the maker's close publishes a file, and a flag of the handle says which that is. Release 0.4.0 hands over no such flag for a file from `mknod`. By our reading, the owner then also takes the maker for gone after two minutes, which leads to [F24](F24-a-chmod-publishes-an-open-file.md).
 
-**Why it is open.** The same bug was fixed for `O_TMPFILE`, which the old handle does show. After `mknod` the handle looks like any other writer's, and to let any writer's close publish the file would bring back [F9](F9-a-half-written-file-becomes-immutable.md). Nothing else was tried.
+**Fix.** This release marks every handle, as the maker's or as another's. An inherited writer with neither mark may be the maker. The last such handle of a file reports its close as a doubtful one, and the owner counts that only if this client has made the file.
+To let any writer's close publish the file would have brought back [F9](F9-a-half-written-file-becomes-immutable.md).
 
-**Test.** `mount.TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount` runs only on request, since it builds 0.4.0.
+**Cost.** One commit at the close of each file that was open for writing during that upgrade.
+
+**Test.** `mount.TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount`, which was marked. It now also has other writers.

@@ -17,6 +17,9 @@ var (
 	// OutsideNames lets a file in a folder for publishing count its names elsewhere.
 	OutsideNames = Gate{Current, "counting a published file's other names"}
 
+	// Makers lets a new file in a folder for publishing name the client that has made it.
+	Makers = Gate{Current, "naming the makers of unclosed files"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 

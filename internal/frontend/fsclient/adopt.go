@@ -63,7 +63,7 @@ func (c *Client) KeepAdopted() {
 	c.opened.aged() // which all are
 	c.inBatches(c.opened.aged(), keepOpenEvery, c.keepOpen)
 	c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
-	c.inBatches(c.making.inodes(), fsop.KeepMakingFor, c.keepMaking)
+	c.keepMaking()
 }
 
 // saveHolding needs the lock table's mu.

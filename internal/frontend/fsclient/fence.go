@@ -86,7 +86,7 @@ func (f *File) change(ctx context.Context, change *fsop.Change, payload []byte) 
 		f.under.Store(held)
 	}
 	if change.Began = f.ReliesOn(); change.Write != nil {
-		change.Write.ByMaker = f.IsMaker()
+		change.Write.ByMaker = f.isSurelyMaker()
 	}
 	sent := f.client.clock.Now()
 	result, err := f.client.changeUnder(ctx, held, *change, payload)

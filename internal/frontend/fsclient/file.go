@@ -76,7 +76,7 @@ func (f *File) Close() {
 		return
 	}
 	f.client.files.Delete(f)
-	f.client.making.files.Delete(f)
+	f.giveUpMaking()
 	if f.client.opened.count(f.ino, -1) {
 		f.client.refund(f.ino)
 	}
@@ -139,7 +139,7 @@ func (c *Client) keep() {
 			c.followAll()
 		}
 		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
-		c.inBatches(c.making.inodes(), fsop.KeepMakingFor, c.keepMaking)
+		c.keepMaking()
 		if round%int(keepOpenEvery/keepLocksEvery) == 0 {
 			c.nameOpenFiles()
 			c.checkDrafts()

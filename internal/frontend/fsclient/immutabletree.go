@@ -48,7 +48,7 @@ func (c *Client) checkFixable(ctx context.Context, user fsop.User, top ident.Ino
 	} else if err := level.Immutable.Check(c.Level()); err != nil || user.UID == 0 {
 		return err
 	}
-	return c.walk(ctx, top, true, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
+	return c.walk(ctx, top, true, func(ctx context.Context, _, ino ident.Ino) (fsop.Attr, error) {
 		inode, _, err := c.Stat(ctx, ino)
 		if err == nil && fixityOf(ino)&^inode.Fixed != 0 && !user.Owns(&inode.Attr) {
 			err = syscall.EPERM
@@ -63,10 +63,11 @@ func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fix
 	}
 	var mu sync.Mutex
 	newest := map[ident.Shard]fsop.Attr{}
-	names := map[ident.Ino]uint32{} // It counts those that the walk has met of each mutable file with several.
+	names := map[ident.Ino]uint32{}      // It counts those that the walk has met of each mutable file with several.
+	namesIn := map[[2]ident.Ino]uint32{} // So does this, by folder.
 	var unclosed []ident.Ino
-	fix := func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
-		attr, err := c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fixityOf(ino)})
+	fix := func(ctx context.Context, dir, ino ident.Ino) (fsop.Attr, error) {
+		attr, err := c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fixityOf(ino), Folder: dir})
 		mu.Lock()
 		defer mu.Unlock()
 		if attr.ImmutableAt > newest[ino.Shard()].ImmutableAt {
@@ -77,25 +78,26 @@ func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fix
 		}
 		return attr, err
 	}
-	err := c.walk(ctx, top, false, func(ctx context.Context, ino ident.Ino) (fsop.Attr, error) {
-		attr, err := fix(ctx, ino)
+	err := c.walk(ctx, top, false, func(ctx context.Context, dir, ino ident.Ino) (fsop.Attr, error) {
+		attr, err := fix(ctx, dir, ino)
 		if err != nil || attr.IsDir() || attr.Nlink < 2 || attr.IsImmutable() {
 			return attr, err
 		}
 		mu.Lock()
 		names[ino]++
-		met := names[ino]
+		namesIn[[2]ident.Ino{dir, ino}]++
+		met, metHere := names[ino], namesIn[[2]ident.Ino{dir, ino}]
 		if mu.Unlock(); met == 1 {
 			return attr, nil
 		}
-		return c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fsop.WhenReadOnly, Inside: met})
+		return c.Fix(ctx, user, fsop.Fix{Ino: ino, Add: fsop.WhenReadOnly, Inside: met, Folder: dir, InFolder: metHere})
 	})
 	// Only time tells whether the maker of a read-only file is at work or has gone.
 	for waited := time.Duration(0); err == nil && len(unclosed) > 0 && waited < fsop.KeepMakingFor+clock.LeaseTerm; waited += time.Second {
 		again := unclosed
 		unclosed, err = nil, c.errno(ctx, clock.Sleep(ctx, time.Second))
 		for _, ino := range again {
-			if _, failure := fix(ctx, ino); !errors.Is(failure, syscall.ESTALE) {
+			if _, failure := fix(ctx, 0, ino); !errors.Is(failure, syscall.ESTALE) {
 				err = cmp.Or(err, failure)
 			}
 		}
@@ -112,17 +114,17 @@ func (c *Client) fixTree(ctx context.Context, user fsop.User, top ident.Ino, fix
 }
 
 // walk visits each inode of a tree, and a directory before it lists that. It passes over those below the top that have gone.
-func (c *Client) walk(ctx context.Context, top ident.Ino, withInodes bool, visit func(context.Context, ident.Ino) (fsop.Attr, error)) error {
+func (c *Client) walk(ctx context.Context, top ident.Ino, withInodes bool, visit func(_ context.Context, dir, ino ident.Ino) (fsop.Attr, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(walkers)
-	var descend func(ino ident.Ino, at string) error
-	descend = func(ino ident.Ino, at string) error {
-		attr, err := visit(ctx, ino)
+	var descend func(dir, ino ident.Ino, at string) error
+	descend = func(dir, ino ident.Ino, at string) error {
+		attr, err := visit(ctx, dir, ino)
 		for page, after := (Page{More: attr.IsDir()}), fsop.Cookie(0); err == nil && page.More; {
 			page, err = c.List(ctx, ino, after, withInodes)
 			for _, entry := range page.Entries {
 				after = fsop.CookieOf(entry.Name)
-				child := func() error { return descend(entry.Ino, path.Join(at, entry.Name)) }
+				child := func() error { return descend(ino, entry.Ino, path.Join(at, entry.Name)) }
 				if group.TryGo(child) {
 					continue
 				}
@@ -136,6 +138,6 @@ func (c *Client) walk(ctx context.Context, top ident.Ino, withInodes bool, visit
 		}
 		return &fs.PathError{Op: "immutable", Path: cmp.Or(at, "."), Err: err}
 	}
-	group.Go(func() error { return descend(top, "") })
+	group.Go(func() error { return descend(0, top, "") })
 	return group.Wait()
 }

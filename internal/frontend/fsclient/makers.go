@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -10,37 +11,74 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// making is the set of Files that have made an inode which is fsop.Unclosed. The client keeps naming those to their owners.
+// making has the Files that may have made an inode which is fsop.Unclosed, and for each whether that is sure. The client keeps
+// naming those inodes to their owners.
 type making struct{ files sync.Map }
 
-func (m *making) inodes() (inodes []ident.Ino) {
-	for key := range m.files.Range {
-		f, _ := key.(*File)
-		inodes = append(inodes, f.ino)
+func (m *making) inodes(sure bool) (inodes []ident.Ino) {
+	for key, isSure := range m.files.Range {
+		if f, _ := key.(*File); isSure == sure {
+			inodes = append(inodes, f.ino)
+		}
 	}
 	return inodes
 }
 
-func (c *Client) keepMaking(ctx context.Context, inodes []ident.Ino) error {
-	shard := inodes[0].Shard()
-	_, err := call(ctx, c, fsop.Keep, shard, &fsop.KeepRequest{Client: c.id, Shard: shard, Making: inodes})
-	return err
+func (c *Client) keepMaking() {
+	c.tellOfMaking(c.making.inodes(true), fsop.KeepRequest{})
+	c.tellOfMaking(c.making.inodes(false), fsop.KeepRequest{Unsure: true})
+}
+
+func (c *Client) tellOfMaking(inodes []ident.Ino, how fsop.KeepRequest) {
+	c.inBatches(inodes, fsop.KeepMakingFor, func(ctx context.Context, batch []ident.Ino) error {
+		req := how
+		req.Client, req.Shard, req.Making = c.id, batch[0].Shard(), batch
+		_, err := call(ctx, c, fsop.Keep, req.Shard, &req)
+		return err
+	})
 }
 
 // BeMaker says that f has made its file, which may be fsop.Unclosed. That stays mutable for as long as f is open.
-func (f *File) BeMaker() { f.client.making.files.Store(f, nil) }
+func (f *File) BeMaker() { f.client.making.files.Store(f, true) }
 
-// IsMaker reports whether BeMaker has been called.
+// MayBeMaker is BeMaker for a writer whose history is unknown. The owner knows which client has made the file.
+func (f *File) MayBeMaker() { f.client.making.files.Store(f, false) }
+
+// IsMaker reports whether BeMaker or MayBeMaker has been called, and the owner has yet to hear of the close.
 func (f *File) IsMaker() bool {
 	_, is := f.client.making.files.Load(f)
 	return is
 }
 
+func (f *File) isSurelyMaker() bool {
+	sure, _ := f.client.making.files.Load(f)
+	return sure == true
+}
+
+// giveUpMaking follows a close. If that was a maker's, it has not finished its file.
+func (f *File) giveUpMaking() {
+	if sure, _ := f.client.making.files.LoadAndDelete(f); sure == true {
+		f.client.tellOfMaking([]ident.Ino{f.ino}, fsop.KeepRequest{GivenUp: true})
+	}
+}
+
 // NoteClosed says that the maker of a file which is fsop.Unclosed has finished it. It fails if a salvage may have undone a
 // change that was made through f.
-func (f *File) NoteClosed(ctx context.Context) error {
-	_, err := f.change(ctx, &fsop.Change{Fix: &fsop.Fix{Ino: f.ino, Closed: true}}, nil)
-	if errors.Is(err, syscall.ESTALE) && f.ReliesOn() == 0 {
+func (f *File) NoteClosed(ctx context.Context) error { return f.noteClosed(ctx, false) }
+
+// NoteInterrupted is NoteClosed for a maker that has not finished. It publishes nothing.
+func (f *File) NoteInterrupted(ctx context.Context) error { return f.noteClosed(ctx, true) }
+
+func (f *File) noteClosed(ctx context.Context, interrupted bool) error {
+	m, unsure := &f.client.making, f.IsMaker() && !f.isSurelyMaker()
+	if unsure { // Only the last of those that may be the maker speaks.
+		if m.files.Delete(f); slices.Contains(append(m.inodes(true), m.inodes(false)...), f.ino) {
+			return nil
+		}
+	}
+	_, err := f.change(ctx, &fsop.Change{Fix: &fsop.Fix{Ino: f.ino, Closed: true, IfMaker: unsure, Interrupted: interrupted}}, nil)
+	if err == nil || errors.Is(err, syscall.ESTALE) && f.ReliesOn() == 0 {
+		m.files.Delete(f)
 		return nil
 	}
 	return err

@@ -133,22 +133,39 @@ func (im *immutables) startClean(ctx context.Context, n *node) (err error) {
 // openedByMaker is set among the flags of a handle only if its open has made the file. The kernel takes it from any other OPEN.
 const openedByMaker = unix.O_CREAT
 
-// makerFlag returns openedByMaker for the first open that writes a file which mknod has made.
+// openedByOther marks any other OPEN, as release 0.4.0 did not. No open has that flag.
+const openedByOther = 1 << 30
+
+// makerFlag returns openedByMaker for the first open that writes a file which awaits its maker.
 func (n *node) makerFlag(flags uint32) uint32 {
 	if flags&unix.O_ACCMODE != unix.O_RDONLY && n.awaitsMaker.Swap(false) {
 		return openedByMaker
 	}
-	return 0
+	return openedByOther
 }
 
 // noteMaker follows each open, and the takeover of a handle, whose attributes are then unknown.
 func (h *handle) noteMaker() {
-	if h.flags&(openedByMaker|unix.O_TMPFILE&^unix.O_DIRECTORY) == 0 { // Release 0.4.0 leaves only the latter.
-		return
+	switch {
+	case h.flags&(openedByMaker|unix.O_TMPFILE&^unix.O_DIRECTORY) != 0: // Release 0.4.0 leaves only the latter.
+		if attr := h.node.lastAttr(); attr.Fixed&fsop.Unclosed != 0 || attr.Version == 0 {
+			h.BeMaker()
+		}
+	case h.writes() && h.flags&openedByOther == 0 && h.node.lastAttr().Version == 0: // In that release, this open may have followed a mknod.
+		h.MayBeMaker()
 	}
-	if attr := h.node.lastAttr(); attr.Fixed&fsop.Unclosed != 0 || attr.Version == 0 {
-		h.BeMaker()
+}
+
+// isInterrupted reports whether a caller closes a file that it may not have finished. A gateway closes its clients' files as it
+// stops, and Samba also when it loses a client. Each has closed its socket first.
+func isInterrupted(r *request) bool {
+	switch {
+	case isGanesha(r):
+		return !r.Thread().HasTCPSocket(unix.BPF_TCP_LISTEN)
+	case isSamba(r):
+		return !r.Thread().HasTCPSocket(unix.BPF_TCP_ESTABLISHED)
 	}
+	return r.Thread().DiesOfASignal()
 }
 
 // released tells the owner when the maker of a file is done with it, if the file is to become immutable. One that has lost a
@@ -166,5 +183,8 @@ func (im *immutables) released(r *request, h *handle) error {
 	ctx, cancel := context.WithCancel(im.ctx) // the request's receipt is for its locks, and this change can be repeated
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
+	if h.killed.Load() { // Another worker may have changed the mode.
+		return h.NoteInterrupted(ctx)
+	}
 	return h.NoteClosed(ctx)
 }

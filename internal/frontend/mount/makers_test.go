@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -107,19 +106,6 @@ func TestTheReadOnlyFileOfAKilledMakerIsNotPublished(t *testing.T) {
 	wantEqual(t, "whether the killed maker's file is immutable", b.isImmutable("killed"), false)
 }
 
-// A gateway closes its files as it stops, and opens them again when its clients go on writing.
-func TestACopyThroughAGatewayOutlastsItsRestart(t *testing.T) {
-	knownbug.Open(t, "F22", "operation not permitted")
-	needRoot(t)
-	a, _ := twoMounts(t)
-	a.makeImmutable(".", "--when-read-only")
-	must(t, os.WriteFile(a.path("texture"), []byte("first half"), 0o444))
-	for range 100 {
-		must(t, a.open("texture", os.O_WRONLY).Close())
-		time.Sleep(300 * time.Millisecond)
-	}
-}
-
 func TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease(t *testing.T) {
 	needRoot(t)
 	ctx, c, a, shoal := ownCluster(t)
@@ -145,7 +131,6 @@ func TestAChmodOnAMountOfTheOldestReleaseDoesNotPublishAnOpenFile(t *testing.T) 
 }
 
 func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
-	knownbug.OnRequest(t, "F25") // It builds the previous release.
 	needRoot(t)
 	a, _ := twoMounts(t)
 	a.makeImmutable(".", "--when-read-only")
@@ -158,8 +143,18 @@ func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
 		add(t, made[name], "bytes")
 		must(t, made[name].Chmod(0o444))
 	}
+	elsewhere := a.open("made elsewhere", os.O_WRONLY|os.O_CREATE)
+	must(t, elsewhere.Chmod(0o444))
+	others := map[string]*os.File{}
+	for _, name := range []string{"by mknod", "by open", "made elsewhere"} {
+		others[name] = b.open(name, os.O_WRONLY)
+	}
 	must(t, exec.Command("install", program, installed).Run())
 	must(t, exec.Command(program, "remount", filepath.Dir(b.root)).Run())
+	for name, file := range others {
+		closeFully(t, file, a, name)
+		wantEqual(t, "whether another writer has published the file "+name, a.isImmutable(name), false)
+	}
 	for name, file := range made {
 		closeFully(t, file, a, name)
 		wantEqual(t, "whether the file "+name+" is immutable", a.isImmutable(name), true)

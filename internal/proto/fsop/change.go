@@ -276,6 +276,13 @@ type Fix struct {
 	Released bool
 	// Inside, beside WhenReadOnly, is how many of the file's names have been met in folders that have that. Zero counts as one.
 	Inside uint32
+	// IfMaker, beside Closed, says that the client may not be the maker, and leaves that to the owner.
+	IfMaker bool
+	// Interrupted, beside Closed, says that the maker has not finished. The close then counts only if it publishes nothing.
+	Interrupted bool
+	// Folder is where the file has just been met, or zero, and InFolder is that folder's part of Inside.
+	Folder   ident.Ino `confine:"own"`
+	InFolder uint32
 }
 
 // LockType is the strength of a file lock.

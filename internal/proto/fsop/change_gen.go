@@ -1317,8 +1317,8 @@ func (z FileVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1328,6 +1328,14 @@ func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Closed)
 	o = msgp.AppendBool(o, z.Released)
 	o = msgp.AppendUint32(o, z.Inside)
+	o = msgp.AppendBool(o, z.IfMaker)
+	o = msgp.AppendBool(o, z.Interrupted)
+	o, err = z.Folder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Folder")
+		return
+	}
+	o = msgp.AppendUint32(o, z.InFolder)
 	return
 }
 
@@ -1380,6 +1388,38 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IfMaker, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfMaker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interrupted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interrupted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Folder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Folder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.InFolder, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InFolder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1394,7 +1434,7 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fix) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Folder.Msgsize() + msgp.Uint32Size
 	return
 }
 

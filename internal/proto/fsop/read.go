@@ -156,7 +156,7 @@ const (
 	KeepSilentFor = 24 * time.Hour
 	// KeepLocksFor is how long after a client's last Keep or lock request for an inode a rival can break its locks.
 	KeepLocksFor = 10 * time.Second
-	// KeepMakingFor is how long after the last Keep that was Making a file a chmod can make that immutable without its maker.
+	// KeepMakingFor is how long after its maker has given a file up, or has hung up, a chmod can make that immutable.
 	KeepMakingFor = KeepLocksFor
 )
 
@@ -168,6 +168,8 @@ type KeepRequest struct {
 	Locked []ident.Ino `confine:"own"`
 	// Making has the Unclosed files that the client has made, and still has open.
 	Making []ident.Ino `confine:"drop"`
+	// Unsure says that it only may have made those, and GivenUp that it has closed them unfinished.
+	Unsure, GivenUp bool
 }
 
 // KeepReply lists those of Locked on which the client has no lock.

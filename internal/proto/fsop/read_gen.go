@@ -487,8 +487,8 @@ func (z *KeepReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *KeepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Client.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Client")
@@ -523,6 +523,8 @@ func (z *KeepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Unsure)
+	o = msgp.AppendBool(o, z.GivenUp)
 	return
 }
 
@@ -626,6 +628,22 @@ func (z *KeepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unsure, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GivenUp, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GivenUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -652,6 +670,7 @@ func (z *KeepRequest) Msgsize() (s int) {
 	for za0003 := range z.Making {
 		s += z.Making[za0003].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

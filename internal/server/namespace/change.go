@@ -46,8 +46,8 @@ type Request struct {
 	Confined ident.Project
 	// CallerLevel is that of the sender's release.
 	CallerLevel level.Level
-	// Maker is what is known of the subject's, if that is fsop.Unclosed.
-	Maker Maker
+	// Maker judges that of the subject, if that is fsop.Unclosed. It may be nil.
+	Maker func(file *fsop.Attr, madeBy ident.Client) Maker
 }
 
 // Opener returns the client that may have open what the change makes, or zero for the runner of a job. A runner does not poll,

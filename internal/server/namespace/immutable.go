@@ -42,13 +42,10 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	}
 	before, outside := node.Fixed, node.Outside
 	if add == fsop.WhenReadOnly && !node.IsDir() && level.OutsideNames.Open(t.Level()) {
-		others := node.Nlink - min(node.Nlink, max(req.Fix.Inside, 1))
-		if node.Outside = min(outside, others); before&add == 0 {
-			node.Outside = others
-		}
+		node.countInside(req.Fix)
 	}
 	switch t.addFixity(&node, add); {
-	case req.isMakersClose():
+	case req.isMakersClose(&node):
 		node.Fixed &^= fsop.Unclosed
 	case add == 0:
 		return node.Attr, nil
@@ -115,6 +112,7 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 	names, outside := int64(node.Nlink)+int64(step.Add), int64(0)
 	if !node.IsDir() && level.OutsideNames.Open(t.Level()) {
 		outside = node.outsideAfter(step)
+		node.listStep(step)
 	}
 	switch {
 	case step.WhenReadOnly:
@@ -124,25 +122,11 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 	case step.Add == 0 && !node.IsDir() && node.Nlink == 1, names > 0 && outside >= names:
 		node.Fixed &^= fsop.WhenReadOnly
 	}
-	if node.Outside = 0; node.Fixed&fsop.WhenReadOnly != 0 {
-		node.Outside = uint32(outside)
+	if node.Fixed&fsop.WhenReadOnly == 0 {
+		outside = 0
 	}
+	node.setOutside(uint32(outside))
 	return nil
-}
-
-// outsideAfter returns how many names a file is known to have, after a step, in folders that do not pass fsop.WhenReadOnly on.
-func (n *inode) outsideAfter(step *LinksStep) int64 {
-	outside, inherited := int64(n.Outside), n.Fixed&fsop.WhenReadOnly != 0
-	if !inherited {
-		outside = int64(n.Nlink)
-	}
-	if step.Add <= 0 && (!inherited || !step.WasWhenReadOnly) {
-		outside = max(outside-1, 0)
-	}
-	if step.Add >= 0 && !step.WhenReadOnly {
-		outside++
-	}
-	return outside
 }
 
 // touchLinks is touch for a LinksStep. Kernels keep the fixed attributes of a file with one name, so a move leaves its ctime alone.

@@ -200,12 +200,12 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 	}
 	if born.Fixed = fixityAtBirth(&at.dir, &born.Attr); c.Unnamed {
 		born.Nlink = 0
-		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born}}, nil
+		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born, Maker: p.makerOf(&born.Attr)}}, nil
 	}
 	p.txn.Creates = true
 	// The number is final if the inode is born in this record. Otherwise it only says which shard will give one.
 	ino := ident.NewIno(p.req.Home, p.txn.pos)
-	return []Step{{Ino: ino, Birth: born}, at.becomes(fsop.Entry{Ino: ino, Type: born.Type()})}, nil
+	return []Step{{Ino: ino, Birth: born, Maker: p.makerOf(&born.Attr)}, at.becomes(fsop.Entry{Ino: ino, Type: born.Type()})}, nil
 }
 
 func (p *planner) link(l *fsop.Link) ([]Step, error) {
@@ -220,7 +220,7 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 	if target.Attr.IsDir() {
 		return nil, syscall.EPERM
 	}
-	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project, WhenReadOnly: at.passesFixityOn()}
+	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project, WhenReadOnly: at.passesFixityOn(), To: at.dir.Ino}
 	steps := []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}
 	if gains.Publishes = l.Replaces != 0; gains.Publishes {
 		steps = append([]Step{at.unlinks()}, steps...)
@@ -246,7 +246,7 @@ func (p *planner) remove(r *fsop.Remove) ([]Step, error) {
 }
 
 func (at *place) unlinks() Step {
-	return Step{Ino: at.entry.Ino, Links: &LinksStep{Add: -1, Owner: at.owner, RemovedIn: at.dir.Ino, WasWhenReadOnly: at.passesFixityOn()}}
+	return Step{Ino: at.entry.Ino, Links: &LinksStep{Add: -1, Owner: at.owner, RemovedIn: at.dir.Ino, WasWhenReadOnly: at.passesFixityOn(), From: at.dir.Ino}}
 }
 
 // fits checks that a call for a directory, or for anything else, has met that.

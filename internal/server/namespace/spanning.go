@@ -41,6 +41,8 @@ type Step struct {
 	Count *countStep
 	Pin   *PinStep
 	Tag   *TagStep
+	// Maker goes with Birth, and is as in the inode.
+	Maker ident.Client
 }
 
 // Access is the part of a directory on which the checks of a plan rest.
@@ -79,6 +81,8 @@ type LinksStep struct {
 	Outlived treejob.Ref
 	// WasWhenReadOnly is WhenReadOnly for the folder in which it loses a name.
 	WasWhenReadOnly bool
+	// From and To are the folders in which it loses and gets a name, or zero.
+	From, To ident.Ino
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

@@ -698,8 +698,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -739,6 +739,16 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.WasWhenReadOnly)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
 	return
 }
 
@@ -850,6 +860,22 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -870,7 +896,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize()
 	return
 }
 
@@ -1022,8 +1048,8 @@ func (z *Question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1091,6 +1117,11 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tag", "Parent")
 			return
 		}
+	}
+	o, err = z.Maker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Maker")
+		return
 	}
 	return
 }
@@ -1304,6 +1335,14 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Maker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Maker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1349,6 +1388,7 @@ func (z *Step) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Tag.Project.Msgsize() + z.Tag.Parent.Msgsize()
 	}
+	s += z.Maker.Msgsize()
 	return
 }
 

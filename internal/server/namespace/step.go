@@ -46,7 +46,7 @@ func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
 	for i, step := range steps {
 		switch {
 		case step.Birth != nil:
-			named = t.giveBirth(step.Ino, step.Birth)
+			named = t.giveBirth(step.Ino, step.Birth, step.Maker)
 		case step.Entry != nil:
 			err = t.setEntry(step.Ino, step.Entry)
 		case step.Links != nil:
@@ -98,11 +98,11 @@ func (t *Txn) CreateRoot() { t.createRoot(syscall.S_ISVTX | 0o777) }
 func (t *Txn) ReplaceRoot() { t.createRoot(0o700) }
 
 func (t *Txn) createRoot(mode uint32) {
-	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | mode, Nlink: 2, Parent: ident.Root}})
+	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | mode, Nlink: 2, Parent: ident.Root}}, 0)
 }
 
-func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode) fsop.Attr {
-	node := inode{Attr: born.Attr, Target: born.Target}
+func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode, maker ident.Client) fsop.Attr {
+	node := inode{Attr: born.Attr, Target: born.Target, Maker: maker}
 	node.Ino, node.Atime, t.born = ino, t.now, ino
 	if !node.IsDir() {
 		node.Folder, node.Parent = node.Parent, 0

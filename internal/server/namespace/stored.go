@@ -71,6 +71,11 @@ type inode struct {
 	Outside uint32
 	// Uncharged is the growth that Grown leaves out, since its client tells of no close. An earlier release may drop it.
 	Uncharged uint64
+	// Maker is the client that has made a file which was born fsop.Unclosed, or zero.
+	Maker ident.Client
+	// Listed has the folders of the names that Outside counts, or with ListsInside those of all the others.
+	Listed      []ident.Ino
+	ListsInside bool
 }
 
 // chunkRange has the chunks with First <= index < End.

@@ -1357,8 +1357,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1421,6 +1421,20 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Outside)
 	o = msgp.AppendUint64(o, z.Uncharged)
+	o, err = z.Maker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Maker")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Listed)))
+	for za0002 := range z.Listed {
+		o, err = z.Listed[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.ListsInside)
 	return
 }
 
@@ -1636,6 +1650,47 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Maker.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Maker")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed")
+			return
+		}
+		if zb0004 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Listed) >= int(zb0004) {
+			z.Listed = (z.Listed)[:zb0004]
+		} else {
+			z.Listed = make([]ident.Ino, zb0004)
+		}
+		for za0002 := range z.Listed {
+			bts, err = z.Listed[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Listed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ListsInside, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsInside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1654,7 +1709,11 @@ func (z *inode) Msgsize() (s int) {
 	for za0001 := range z.FormerShards {
 		s += z.FormerShards[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Condemned.Msgsize() + msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Condemned.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + z.Maker.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Listed {
+		s += z.Listed[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -16,9 +16,10 @@ import (
 
 // makerWord is the last sign that a client is still making a file which is fsop.Unclosed.
 type makerWord struct {
-	client ident.Client // It is zero if some client of an earlier release is only known to have the file open.
-	at     clock.Instant
-	lasts  time.Duration
+	client  ident.Client // It is zero if some client of an earlier release is only known to have the file open.
+	at      clock.Instant
+	lasts   time.Duration
+	givenUp bool
 }
 
 // makerWords has one for each such file that has had one lately.
@@ -26,6 +27,12 @@ type makerWords map[ident.Ino]makerWord
 
 func (w makerWords) forget(now clock.Instant) {
 	maps.DeleteFunc(w, func(_ ident.Ino, word makerWord) bool { return now.Sub(word.at) > fsop.KeepOpenFor })
+}
+
+func (w makerWords) noteOpen(ino ident.Ino, client ident.Client, now clock.Instant) {
+	if word := w[ino]; word.client == client || word.client == 0 {
+		w[ino] = makerWord{client: word.client, at: now, lasts: fsop.KeepOpenFor}
+	}
 }
 
 // unclosedFiles tells whether the maker of such a file is still at work. A client says so in each Keep and each write. One of an
@@ -37,7 +44,11 @@ func (u unclosedFiles) noteKeep(req *fsop.KeepRequest) {
 	defer u.mu.Unlock()
 	words, now := u.liveness.makers, u.host.Clock.Now()
 	for _, ino := range req.Making {
-		words[ino] = makerWord{req.Client, now, fsop.KeepMakingFor}
+		if req.Unsure {
+			words.noteOpen(ino, req.Client, now)
+		} else {
+			words[ino] = makerWord{req.Client, now, fsop.KeepMakingFor, req.GivenUp}
+		}
 	}
 }
 
@@ -47,9 +58,7 @@ func (u unclosedFiles) noteOpen(req *fsop.KeepRequest) {
 	defer u.mu.Unlock()
 	words, now := u.liveness.makers, u.host.Clock.Now()
 	for _, ino := range req.Open {
-		if word := words[ino]; word.client == req.Client || word.client == 0 {
-			words[ino] = makerWord{word.client, now, fsop.KeepOpenFor}
-		}
+		words.noteOpen(ino, req.Client, now)
 	}
 }
 
@@ -63,30 +72,50 @@ func (u unclosedFiles) noteChange(req *namespace.Request, file *fsop.Attr) {
 	switch word := u.liveness.makers[file.Ino]; {
 	case req.CallerLevel > level.Previous:
 		if req.Create != nil || req.Write.ByMaker {
-			u.liveness.makers[file.Ino] = makerWord{req.Ticket.Client, u.host.Clock.Now(), fsop.KeepMakingFor}
+			u.liveness.makers[file.Ino] = makerWord{client: req.Ticket.Client, at: u.host.Clock.Now(), lasts: fsop.KeepMakingFor}
 		}
 	case word.client == 0 || word.client == req.Ticket.Client:
-		u.liveness.makers[file.Ino] = makerWord{req.Ticket.Client, u.host.Clock.Now(), fsop.KeepOpenFor}
+		u.liveness.makers[file.Ino] = makerWord{client: req.Ticket.Client, at: u.host.Clock.Now(), lasts: fsop.KeepOpenFor}
 	}
 }
 
-// makerOf judges the maker of a change's subject, in case that is unclosed. The caller holds o.mu.
-func (u unclosedFiles) makerOf(req *namespace.Request) namespace.Maker {
+// judge returns a request's Maker, whose caller holds o.mu.
+func (u unclosedFiles) judge(req *namespace.Request) func(*fsop.Attr, ident.Client) namespace.Maker {
 	if req.Fix == nil && req.SetAttr == nil && req.SetXattr == nil {
-		return namespace.MakerUnknown
+		return nil
 	}
-	ino := req.Subject()
-	word := u.liveness.makers[ino]
-	term := cmp.Or(word.lasts, fsop.KeepOpenFor) // A maker that has left no word with this owner may be of an earlier release.
+	return func(file *fsop.Attr, madeBy ident.Client) namespace.Maker {
+		maker := cmp.Or(madeBy, u.liveness.makers[file.Ino].client)
+		closes := maker == req.Ticket.Client && req.Fix != nil && req.Fix.Closed
+		switch {
+		case !closes && u.hasGone(maker, file):
+			return namespace.MakerGone
+		case maker == 0:
+			return namespace.MakerUnknown
+		case maker == req.Ticket.Client:
+			return namespace.MakerAsks
+		}
+		return namespace.MakerElsewhere
+	}
+}
+
+// hasGone wants more than silence of a maker that is known, since that may only be cut off or frozen. The caller holds o.mu.
+func (u unclosedFiles) hasGone(maker ident.Client, file *fsop.Attr) bool {
+	word, now := u.liveness.makers[file.Ino], u.host.Clock.Now()
+	unnamedFor := func(term time.Duration) bool {
+		return u.termRemaining(term, word.at) <= 0 && u.history.age(now, file.Ino.Born()) >= term
+	}
+	hungUpAt, hungUp := u.host.Server.HungUp(maker)
 	switch {
-	case u.termRemaining(term, word.at) <= 0 && u.history.age(u.host.Clock.Now(), ino.Born()) >= term:
-		return namespace.MakerGone
-	case word.client == 0:
-		return namespace.MakerUnknown
-	case word.client == req.Ticket.Client:
-		return namespace.MakerAsks
+	case !unnamedFor(cmp.Or(word.lasts, fsop.KeepOpenFor)): // A maker that has left no word here may be of an earlier release.
+		return false
+	case maker == 0, word.givenUp:
+		return true
+	case hungUp && (word.client == maker || hungUpAt >= u.liveness.since): // A client also hangs up on a node that it does not need.
+		return now.Sub(hungUpAt) >= fsop.KeepMakingFor
 	}
-	return namespace.MakerElsewhere
+	idle := u.host.Clock.Wall().Sub(time.Unix(0, int64(file.Mtime)))
+	return unnamedFor(fsop.KeepOpenFor) && (!u.host.Grantor.Silent(maker) || idle >= fsop.KeepSilentFor)
 }
 
 func serveKeep(o *owner, ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
