@@ -95,14 +95,28 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 	o.mu.Lock()
 	delete(o.transactions.running, tx)
 	close(over)
+	var releases []chan struct{} // Each is closed once an aborted intent holds nothing.
 	for i := 0; !decided && i < len(others); i++ {
+		released := make(chan struct{})
+		if decision.Votes[i].Prepared != 0 {
+			releases = append(releases, released)
+		}
 		o.spawn(func() { // A participant that misses this message asks for the outcome.
+			defer close(released)
 			_, _ = ask(o.ctx, o.host, finishMethod, others[i], &finishRequest{Shard: others[i], Tx: tx})
 		})
 	}
 	o.mu.Unlock()
 	if err != nil && wire.AsError(err).Code == wire.Posix {
 		return o.refuse(ctx, req, err)
+	}
+	// A try that lost to this one's intent at one participant would leave an intent at another, and so on for ever.
+	if errors.Is(err, namespace.ErrRaced) && len(others) > 1 {
+		for _, released := range releases {
+			if err := o.commits.Await(ctx, released); err != nil {
+				return answer, err
+			}
+		}
 	}
 	// What gave way is now waited for with nothing held. The next try meets whatever else a rehearsal finds.
 	if errors.Is(err, commit.ErrGaveWay) {
