@@ -15,13 +15,13 @@ By reasoning, a thread that is blocked in a drop when the process dies would fin
 **Test.** `mount.TestAKilledServiceLeavesNoOldPage` passes. `TestAKilledMountLeavesNoOldPage` has no manager, and is marked as expected to fail. The way round is to end a worker's jobs with its mount.
 
 ## Failing afterwards
-A job that had read old bytes used to go on with new ones, and could finish a wrong frame. Now a mount notes each drop that ends after the pages' lease. If the file turns out to have changed meanwhile,
+A job that had read old bytes used to go on with new ones, and could finish a wrong frame. Now a mount notes each drop that ends after the pages' lease. If any of those pages turns out to have changed meanwhile,
 the handles that were open at that drop get no page again, so their mappings give SIGBUS (`frontend/mount/latepages.go`). Later opens and unchanged files are not affected.
 A drop that the keeper has begun in time, for a serving process that is only slow, counts as being in time.
 
 This does not take the old bytes back. A job sees no error if it ends first, or touches only pages that a later job has filled again. Nor does it if the serving process is replaced, since the note is only in its memory.
 
-**Cost.** A job can be failed although it read nothing old, as when its file was only appended to during the freeze.
+**Cost.** A job can be failed although it did not read the page that changed. At first [any change of the file](M33-a-pause-fails-a-sound-mapping.md) was enough.
 
 **Test.** `mount.TestAMappingThatHasShownOldBytesFails`, with a twin that leaves the rule out.
 

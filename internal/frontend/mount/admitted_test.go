@@ -89,20 +89,3 @@ func TestAMountByHandProtectsAFolderThatHasFiles(t *testing.T) {
 	local := int(bare.open(".", unix.O_PATH).Fd())
 	wantError(t, as(present, present, nil, func() error { return unix.Mkdirat(local, "frames", 0o755) }), os.ErrPermission)
 }
-
-func TestAMappingOutlastsAnAppendDuringAPauseOfItsWorker(t *testing.T) {
-	knownbug.Open(t, "M33", "the unchanged byte is bad address")
-	a, b := twoMounts(t)
-	a.write("log", strings.Repeat("o", 2*pageBytes))
-	_, view := b.mapFile("log", os.O_RDONLY, pageBytes)
-	eventually(t, "the mount is frozen and the page is there", func() bool { // a starved mount drops it by itself
-		b.signal(t, unix.SIGCONT)
-		peek(view, 0)
-		b.freeze(t)
-		return isResident(t, view)
-	})
-	add(t, a.open("log", os.O_WRONLY|os.O_APPEND), "more")
-	b.signal(t, unix.SIGCONT)
-	eventually(t, "the page is dropped", func() bool { return !isResident(t, view) })
-	wantEqual(t, "the unchanged byte", peek(view, 0), "o")
-}

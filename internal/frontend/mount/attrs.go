@@ -170,6 +170,7 @@ func (fs *fileSystem) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.L
 		n.noteLease(lease)
 	}
 	n.show(&inode, lease)
+	fs.pages.dropIfLate(n)
 	beforeSettling(inode.Size)
 	err = fs.sizes.settle(ctx, n)
 	if lease = fs.keepSize(n, &inode.Attr, lease); err == nil && mayHideStores(&inode.Attr) {

@@ -227,7 +227,7 @@ func (b *backedOpens) Fill(r *request) {
 	defer done()
 	var data []byte
 	err := b.fs.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
-		if err = cmp.Or(b.fs.pages.checkNotMisled(h), h.node.awaitWriteBacks(ctx)); err != nil {
+		if err = cmp.Or(b.fs.pages.checkNotMisled(ctx, h), h.node.awaitWriteBacks(ctx)); err != nil {
 			return err
 		}
 		if data, err = h.Fill(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
@@ -238,7 +238,7 @@ func (b *backedOpens) Fill(r *request) {
 		}
 		return err
 	}, func() {
-		if len(data) < len(buf) {
+		if h.node.noteGiven(data, in.Offset); len(data) < len(buf) {
 			clear(buf[copy(buf, data):])
 			data = buf
 		}

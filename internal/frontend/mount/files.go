@@ -31,7 +31,9 @@ type handle struct {
 	record *ledger.Record[handleRecord]
 	killed atomic.Bool // it has made an unclosed file, and the last process to close it was killed
 
-	holders // the node's lock guards these
+	// The node's lock guards these.
+	holders
+	exposure
 }
 
 func (h *handle) isFinal() bool { return h.flags&openedImmutable != 0 }
@@ -113,6 +115,7 @@ func (fs *fileSystem) addHandle(id uint64, h *handle, user fsop.User) {
 	if h.lost, h.opener = n.lost, user.UID; fs.mayStore(h) {
 		n.storer = user
 	}
+	h.opening = n.answered && !h.Closed
 	h.saveLost()
 	fs.countHandle(h, 1)
 	fs.handles.put(id, h)
@@ -176,6 +179,8 @@ func (fs *fileSystem) prepareForReads(ctx context.Context, h *handle) error {
 	if !n.mayFill() {
 		fs.pages.drop(n)
 	}
+	h.opening = false
+	n.vouchForPages()
 	fs.watchdog.rely(n.reliedOnUntil())
 	late := n.mayLandOldSize()
 	n.mu.Unlock()

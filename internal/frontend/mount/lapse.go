@@ -90,9 +90,7 @@ func (fs *fileSystem) watchFile(n *node) {
 	if !covered && RuleDropAtLapse.Kept() {
 		n.backing.Reach(backing.Unknown(n.smallOpens > 0)) // so that a fault past the old end waits
 	}
-	if n.vouchForPages(); covered {
-		n.judgeSuspects()
-	}
+	n.vouchForPages()
 	inTime := fs.pages.budget.hasTimeFor(n)
 	if (!covered || !n.clear && !inTime && n.dropping == 0) && !n.lapsed && RuleDropAtLapse.Kept() {
 		n.lapsed = true

@@ -1,14 +1,31 @@
 package mount_test
 
 import (
+	"errors"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 )
+
+// freezeWith returns once the mount is frozen, and the kernel has the first page of each view.
+func (f folder) freezeWith(t *testing.T, views ...[]byte) {
+	eventually(t, "the mount is frozen and the pages are there", func() bool { // a starved mount drops them by itself
+		f.signal(t, unix.SIGCONT)
+		for _, view := range views {
+			peek(view, 0)
+		}
+		f.freeze(t)
+		return !slices.ContainsFunc(views, func(view []byte) bool { return !isResident(t, view) })
+	})
+}
 
 // overwriteWhileFrozen maps two files, and overwrites one while the kernel has their pages and the mount is frozen. It returns once the
 // mount has dropped the old page.
@@ -17,13 +34,7 @@ func overwriteWhileFrozen(t *testing.T, a, b folder) (changed, unchanged []byte)
 	a.write("unchanged", "old")
 	_, changed = b.mapFile("changed", os.O_RDONLY, 3)
 	_, unchanged = b.mapFile("unchanged", os.O_RDONLY, 3)
-	eventually(t, "the mount is frozen and the pages are there", func() bool { // a starved mount drops them by itself
-		b.signal(t, unix.SIGCONT)
-		peek(changed, 0)
-		peek(unchanged, 0)
-		b.freeze(t)
-		return isResident(t, changed) && isResident(t, unchanged)
-	})
+	b.freezeWith(t, changed, unchanged)
 	writeAt(t, a.open("changed", os.O_WRONLY), 0, "new")
 	b.signal(t, unix.SIGCONT)
 	eventually(t, "the old page is gone", func() bool { return peek(changed, 0) != "o" })
@@ -43,6 +54,64 @@ func TestWithoutItsRuleAMappingGoesOnAfterOldBytes(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleFailLatePages)
 	changed, _ := overwriteWhileFrozen(t, a, b)
 	wantEqual(t, "the byte of the changed file", peek(changed, 0), "n")
+}
+
+func TestAMappingOutlastsAPauseIfItsPagesHaveNotChanged(t *testing.T) {
+	a, b := twoMounts(t)
+	const far = 64 << 20 // past any read-ahead
+	changes := map[string]struct {
+		size, offset int64
+		data         string
+	}{
+		"an append":                   {2 * pageBytes, 2 * pageBytes, "n"},
+		"an append within the page":   {3, 3, "n"},
+		"a write to another page":     {far + 1, far, "n"},
+		"a write of what it did have": {3, 1, "l"},
+	}
+	views := map[string][]byte{}
+	for name, change := range changes {
+		a.write(name, "old")
+		must(t, os.Truncate(a.path(name), change.size))
+		_, views[name] = b.mapFile(name, os.O_RDONLY, far+1)
+	}
+	b.freezeWith(t, slices.Collect(maps.Values(views))...)
+	for name, change := range changes {
+		writeAt(t, a.open(name, os.O_WRONLY), change.offset, change.data)
+	}
+	b.signal(t, unix.SIGCONT)
+	for name, change := range changes {
+		wantEqual(t, "the size after "+name, b.stat(name).Size, max(change.size, change.offset+1))
+		wantEqual(t, "the byte of "+name, peek(views[name], int(change.offset)), change.data)
+		wantEqual(t, "the first byte after "+name, peek(views[name], 0), "o")
+	}
+}
+
+func TestAMappingThatHasShownOldBytesFailsAtItsOtherPagesToo(t *testing.T) {
+	a, b := twoMounts(t)
+	const far = 64 << 20
+	a.write("file", "old")
+	writeAt(t, a.open("file", os.O_WRONLY), far, "old")
+	_, view := b.mapFile("file", os.O_RDONLY, far+3)
+	b.freezeWith(t, view, view[far:])
+	must(t, os.Truncate(a.path("file"), far+2))
+	b.signal(t, unix.SIGCONT)
+	eventually(t, "the unchanged page fails", func() bool { return peek(view, 0) == busError })
+}
+
+// The kernel keeps the pages of a closed file, but nothing can use them before the next open has dropped them.
+func TestAFileThatWasClosedThroughAPauseCanBeMapped(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.write("file", "old")
+	file := b.open("file", os.O_RDONLY)
+	_, err := sent(file)
+	must(t, errors.Join(err, file.Close()))
+	eventually(t, "the file is closed", func() bool { return unix.Access(mount.GatePath(b.dir, mount.AfterRelease, "file"), 0) == nil })
+	b.freeze(t)
+	time.Sleep(2 * clock.LeaseTerm) // so that the change has nothing to revoke
+	a.write("file", "new")
+	b.signal(t, unix.SIGCONT)
+	_, view := b.mapFile("file", os.O_RDONLY, 3)
+	wantEqual(t, "the byte", peek(view, 0), "n")
 }
 
 func TestPagesPastWhatALapseCouldDropAreDroppedEarly(t *testing.T) {

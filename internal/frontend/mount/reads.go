@@ -179,6 +179,7 @@ func (fs *fileSystem) view(r *request, h *handle, buf []byte, offset uint64) (da
 
 // reachEnd lets mappings and sendfile reach what a read has found. A change shows before its size is announced.
 func (fs *fileSystem) reachEnd(ctx context.Context, n *node, end uint64) error {
+	fs.pages.dropIfLate(n)
 	n.mu.Lock()
 	unheard := end > n.size
 	if n.mu.Unlock(); unheard {
