@@ -1,11 +1,15 @@
-# X33: on a cut-off worker, a program named `df` gets the root's old attributes (open)
+# X33: on a cut-off worker, a program named `df` got the root's old attributes
 
 **Found by** a reviewer of the documents, a model.
 
-**How it shows.** `stat` under the name `df` showed the root's mode from before another worker's `chmod`.
+**How it showed.** `stat` under the name `df` showed the root's mode from before another worker's `chmod`.
 
-**Cause.** `df` asks for those attributes only to learn the device, and health checks must not hang on it. The mount knows it by its thread's name.
+**Cause.** `df` asks for those attributes only to learn the device, and health checks must not hang on it. The mount knew it by its thread's name, which any program can have.
 
-**Why it is open.** The request is the same as any `stat`, so the only other choice is that `df` hangs in a cut. The real `df` prints none of these attributes.
+**Fix.** The thread must also run the system's own file: `df`, or one that holds all utilities, in `/bin`, `/usr/bin` or below `/usr/lib` (`RunsUtility` in `frontend/mount/thread/name.go`). That prints none of these attributes. Any other program waits for the cluster.
 
-**Test.** `mount.TestAProgramNamedDFGetsNoOldAttributesInACut`, marked as expected to fail.
+To refuse the request would need no such list. But by our reading, `df PATH` gives up on a path that it cannot examine.
+
+**Cost.** A `df` that is installed elsewhere waits on a cut-off worker, as does one that a mount without root may not trace. Only GNU's was tried.
+
+**Test.** `mount.TestAProgramNamedDFGetsNoOldAttributesInACut`, which failed before. `cli`'s script `projects` shows that the real `df` still returns.

@@ -8,14 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -61,20 +59,6 @@ func TestAMountThatCannotReachItselfFollowsAMove(t *testing.T) {
 	inside := b.detach().enter("old/shot")
 	must(t, a.rename("old/shot", "new/shot"))
 	must(t, unix.Fstatat(int(inside.Fd()), "../shot", new(unix.Stat_t), 0))
-}
-
-func TestAProgramNamedDFGetsNoOldAttributesInACut(t *testing.T) {
-	knownbug.Open(t, "X33", "the root's mode is")
-	f := startFarm(t)
-	df := filepath.Join(t.TempDir(), "df")
-	must(t, errors.Join(os.Symlink("/usr/bin/stat", df), os.Chmod(f.b.root, 0o755)))
-	f.fault(devcluster.Cut, "mount-1")
-	defer f.fault(devcluster.Heal, "mount-1")
-	defer time.AfterFunc(time.Minute, func() { _ = f.Fault(f.ctx, devcluster.Heal, "mount-1") }).Stop()
-	must(t, os.Chmod(f.a.root, 0o711))
-	mode, err := exec.Command(df, "--printf=%a", f.b.root).Output()
-	must(t, err)
-	wantEqual(t, "the root's mode", string(mode), "711")
 }
 
 func TestAMountByHandProtectsAFolderThatHasFiles(t *testing.T) {

@@ -40,7 +40,7 @@ func (fs *fileSystem) statfs(r *request, n *node) error {
 // Before its statfs, df opens each mount point and asks for its attributes, only to learn its device. Health checks run it,
 // so it must not hang on a worker that is cut off. Any other program waits, since it may rely on the answer.
 
-func isDFAtRoot(r *request) bool { return r.Node() == fusedev.RootID && r.Thread().Name() == "df" }
+func isDFAtRoot(r *request) bool { return r.Node() == fusedev.RootID && r.Thread().RunsUtility("df") }
 
 // isCutOffDF reports whether a request is df's about the root, and the cluster is slow to tell of that.
 func isCutOffDF(client *fsclient.Client, r *request) bool {

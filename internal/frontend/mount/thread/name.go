@@ -2,6 +2,7 @@ package thread
 
 import (
 	"context"
+	"path"
 	"slices"
 	"strings"
 
@@ -12,6 +13,18 @@ import (
 func (id ID) Name() string {
 	name, _ := id.read("comm")
 	return strings.TrimSuffix(string(name), "\n")
+}
+
+// RunsUtility reports whether the thread is known to run the system's own utility of that name. Some systems have one file
+// for all of them, which goes by the name that it was started under.
+func (id ID) RunsUtility(name string) bool {
+	if id.Name() != name {
+		return false
+	}
+	file, _ := id.link("exe")
+	folder, base := path.Split(file)
+	return (folder == "/bin/" || folder == "/usr/bin/" || strings.HasPrefix(folder, "/usr/lib/")) &&
+		slices.Contains([]string{name, "gnu" + name, "coreutils", "busybox"}, base)
 }
 
 // ReadsXattr reports whether a thread that waits for a reply is known to be asking for an extended attribute.
