@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -149,14 +150,19 @@ func (f *FS) rename(oldpath, newpath string) error {
 	if from.special() || to.special() {
 		return syscall.EBUSY
 	}
+	moved, err := f.lookup(from)
 	if from.wantDir || to.wantDir {
-		if t, err := f.lookup(from); err != nil {
+		if err != nil {
 			return err
-		} else if t.Ino != 0 && t.Type != syscall.S_IFDIR {
+		} else if moved.Ino != 0 && moved.Type != syscall.S_IFDIR {
 			return syscall.ENOTDIR
 		}
 	}
-	return f.client.Rename(f.ctx, f.user, fsop.Rename{Dir: from.dir, Name: from.name, NewDir: to.dir, NewName: to.name})
+	err = f.client.Rename(f.ctx, f.user, fsop.Rename{Dir: from.dir, Name: from.name, NewDir: to.dir, NewName: to.name})
+	if err == nil && moved.Type == syscall.S_IFDIR && level.RollCalls.Open(f.client.Level()) {
+		_ = f.client.AwaitFollowers(f.ctx, moved.Ino) // The rename has been made.
+	}
+	return err
 }
 
 // Remove removes a file or an empty directory.

@@ -24,8 +24,10 @@ A mount confirms at once while a rename of its own is waiting in that way, and a
 
 Each rename of a folder takes two more round trips, and each mount that follows it two more. 20 renames with one follower took under 0.5 s on a local cluster, with the start of both mounts. It needs level 5.
 
+The Go client waits in the same way. It must first learn whether the name is a folder, so each of its renames takes one more round trip unless that is cached. This was counted, and not timed.
+
 ## What remains
-The path still lags for two renames that cross, on a mount that is frozen or cut off, for a folder that is not among the 64 last used, and after a rename by the Go client. Relative paths are right at once.
+The path still lags for two renames that cross, on a mount that is frozen or cut off, and for a folder that is not among the 64 last used. Relative paths are right at once.
 
 ## Tests
-`mount.TestGetcwdFollowsAnotherMountsMoveAtOnce` and `TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn`. `TestGetcwdFollowsAMoveWhileItsMountIsFrozen` is expected to fail.
+`mount.TestGetcwdFollowsAnotherMountsMoveAtOnce`, `TestGetcwdFollowsTheGoClientsMoveAtOnce` and `TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn`. `TestGetcwdFollowsAMoveWhileItsMountIsFrozen` is expected to fail.

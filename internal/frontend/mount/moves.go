@@ -14,7 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
-// RuleAwaitFollowers is what makes getcwd show another mount's rename at once. Leaving it out stands for the Go client.
+// RuleAwaitFollowers is what makes getcwd show another mount's rename at once. Leaving it out stands for a mount of an earlier release.
 var RuleAwaitFollowers = rule.Declare("a folder's rename waits for the mounts that follow it")
 
 // moves has a folder's rename return only once getcwd shows it on the other mounts. A rename revokes the folder's AccessKey

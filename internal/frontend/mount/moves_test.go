@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
@@ -21,15 +24,32 @@ func (f folder) enter(name string) *os.File {
 	return dir
 }
 
-// A mount that is starved for a second lets the rename go on, so only prompt renames count.
 func TestGetcwdFollowsAnotherMountsMoveAtOnce(t *testing.T) {
 	a, b := twoMounts(t)
+	wantMovesFollowed(t, a, b, a.rename)
+}
+
+func TestGetcwdFollowsTheGoClientsMoveAtOnce(t *testing.T) {
+	a, b := twoMounts(t)
+	tree, top := dialGoClient(t), "/"+filepath.Base(a.root)+"/"
+	wantMovesFollowed(t, a, b, func(from, to string) error { return tree.Rename(top+from, top+to) })
+}
+
+func dialGoClient(t *testing.T) *client.FS {
+	tree, err := client.Dial(t.Context(), client.Options{Addrs: cluster.Addrs(), CredentialFile: cluster.CredentialFile(creds.Client)})
+	must(t, err)
+	t.Cleanup(func() { must(t, tree.Close()) })
+	return tree
+}
+
+// A mount that is starved for a second lets the rename go on, so only prompt renames count.
+func wantMovesFollowed(t *testing.T, a, b folder, rename func(from, to string) error) {
 	a.mkdirs("0", "1", "0/0")
 	name := func(round int) string { return fmt.Sprint(round/2%2, "/", round) }
 	inside := b.enter(name(0))
 	for round, prompt := 0, 0; prompt < 20; round++ {
 		began := time.Now()
-		if must(t, a.rename(name(round), name(round+1))); time.Since(began) < time.Second {
+		if must(t, rename(name(round), name(round+1))); time.Since(began) < time.Second {
 			wantEqual(t, "the path", pathOf(t, inside), b.path(name(round+1)))
 			prompt++
 		} else if round > 200 {
