@@ -18,6 +18,10 @@ A create takes the lease only if the file is executable, at this mount's `chmod 
 **What remains.** A writer gets in while the running mount is cut off or frozen for longer than its lease, since to wait for it would let one dead worker stop every build. It also gets in just after a failover, before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer.
 The Go client, and a truncation by name, ask only about executable files and take no lease.
 
+**Failing afterwards.** A program whose file has been changed all the same now gets SIGBUS at its next fault, where it ran parts of two versions (`checkNotOverwritten`). The mount compares the file's size and chunks with those at the start, from its own cache.
+It misses a program that uses only pages which a later start has filled, and one that began under an earlier serving process. It also ends a program whose file was rewritten with the same bytes.
+`TestAProgramThatHasBeenOverwrittenRunsNoNewBytes` shows it.
+
 **A second design, built.** Hold the roll call at each write, whatever the mode. A writer that had opened first then got ETXTBSY. But 200 small writes took 294 ms where they took 158, in one run each, and a start can still come between the call and the write. It also refuses the wrong party: whoever starts a half-written program fails the build that is writing it. It was not kept.
 
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail.

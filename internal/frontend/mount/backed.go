@@ -227,10 +227,7 @@ func (b *backedOpens) Fill(r *request) {
 	defer done()
 	var data []byte
 	err := b.fs.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
-		if err = cmp.Or(b.fs.pages.checkNotMisled(ctx, h), h.node.awaitWriteBacks(ctx)); err != nil {
-			return err
-		}
-		if data, err = h.Fill(ctx, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
+		if data, err = readPages(ctx, b.fs, h, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
 			if uint64(len(buf)) == pageSize { // a fault asks for its page alone once read-ahead has been refused
 				h.node.trimBacking()
 			}

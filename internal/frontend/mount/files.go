@@ -30,6 +30,8 @@ type handle struct {
 	trial  *trial // or nil
 	record *ledger.Record[handleRecord]
 	killed atomic.Bool // it has made an unclosed file, and the last process to close it was killed
+	// started is the file as it was when this process opened it to be run, or nil.
+	started atomic.Pointer[fsop.Inode]
 
 	// The node's lock guards these.
 	holders

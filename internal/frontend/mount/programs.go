@@ -121,7 +121,10 @@ func (p *programs) admit(r *request, h *handle) error {
 	case err != nil:
 		return err
 	case h.runs():
-		return p.admitRunner(ctx, h)
+		if err := p.admitRunner(ctx, h); err != nil {
+			return err
+		}
+		return p.noteStart(ctx, h)
 	case r.Op() != fusedev.Open && h.flags&openedByMaker != 0:
 		if h.joinParty(); n.lastAttr().Mode&0o111 == 0 { // The watch takes the lease if the file stays open, and so does a chmod.
 			return nil
@@ -175,6 +178,31 @@ func (p *programs) admitRunner(ctx context.Context, h *handle) error {
 	n.mu.Lock()
 	n.unwritten = err == nil && n.runLeases == before
 	return err
+}
+
+// noteStart records the version that an admitted handle runs.
+func (p *programs) noteStart(ctx context.Context, h *handle) error {
+	started, _, err := p.client.Contents(ctx, h.node.ino)
+	if err == nil {
+		h.started.Store(&started)
+	}
+	return err
+}
+
+// checkNotOverwritten follows each fill's read. A writer gets past a mount that it cannot reach, and a program must then fail
+// rather than run parts of two versions. This goes by the chunks, since a salvage raises each DataVersion.
+func (p *programs) checkNotOverwritten(ctx context.Context, h *handle) error {
+	started := h.started.Load()
+	if started == nil {
+		return nil
+	}
+	now, _, err := p.client.Contents(ctx, h.node.ino)
+	same := func(a, b fsop.ChunkRef) bool { return a.Index == b.Index && a.Version == b.Version }
+	if err != nil || now.DataVersion == started.DataVersion || now.Size == started.Size && slices.EqualFunc(now.Chunks, started.Chunks, same) {
+		return err
+	}
+	p.log.Error("a running program has been overwritten, so it gets SIGBUS: run its job again", "inode", h.node.ino)
+	return unix.EIO
 }
 
 // revoke answers a roll call.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -126,4 +128,23 @@ func TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten(t *testing.T) {
 	b.start("sleep")
 	must(t, os.Chmod(a.path("sleep"), 0o644))
 	wantError(t, a.create("sleep", 0), unix.ETXTBSY)
+}
+
+// The Go client asks only as it opens the file, so this writer gets past a sound mount.
+func TestAProgramThatHasBeenOverwrittenRunsNoNewBytes(t *testing.T) {
+	a, b := twoMounts(t)
+	must(t, exec.Command("cp", "/bin/cat", a.path("cat")).Run())
+	writer, err := dialGoClient(t).OpenFile("/"+filepath.Base(a.root)+"/cat", os.O_WRONLY, 0)
+	must(t, err)
+	job := exec.Command(b.path("cat"))
+	job.Dir = t.TempDir() // for any core dump
+	input, inputErr := job.StdinPipe()
+	output, outputErr := job.StdoutPipe()
+	must(t, errors.Join(inputErr, outputErr, job.Start(), errorOf(input.Write([]byte("x"))), errorOf(output.Read(make([]byte, 1)))))
+	must(t, errors.Join(errorOf(writer.WriteAt([]byte("new"), a.stat("cat").Size-3)), writer.Close()))
+	b.stat("cat") // A starved mount drops the pages only now.
+	must(t, input.Close())
+	_ = job.Wait() // Its state tells.
+	status, _ := job.ProcessState.Sys().(syscall.WaitStatus)
+	wantEqual(t, "the program's signal", status.Signal(), unix.SIGBUS)
 }
