@@ -15,7 +15,7 @@ Both readings of such a request agree as long as the file still has that size. S
 - It keeps the range of sizes that a holder of the inode's lock may have taken from the kernel (`endRange`).
 - An unseen write at an offset in that range is conditional. The owner makes it only if the file ends there.
 - An unseen truncation to a size in that range changes no bytes if the file has that size, and is refused otherwise.
-- The range is narrowed only under the inode's lock: by each of the mount's own changes, and by a call that the mount makes before it confirms another mount's change. So only a call that races such a change is refused.
+- The range is narrowed only under the inode's lock: by each of the mount's own changes, and by a call that the mount makes before it confirms another mount's change. No earlier write may still need it ([A48](bugs/A48-an-append-without-the-lock-overwrites.md)). So only a call that races such a change is refused.
 
 The range is in the ledger, as a new kind of record that the keeper does not read. A first version trusted replayed requests, and so overwrote after a crash. A refusal must not narrow the range, or a crash before its reply would turn it into a plain write.
 A predecessor of 0.3.0 leaves no record, so every offset is in doubt until the mount has had the lock. If 0.3.0 has run between two later processes, the record is old, and is only widened to the present size.

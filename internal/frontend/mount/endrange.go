@@ -38,9 +38,10 @@ type endRange struct {
 	endRecord
 	record *ledger.Record[endRecord] // It is nil unless the file is open for writing.
 
-	refused     piece // If the last write that was refused has another piece, it is this one.
-	passing     bool  // The mount is waiting for the inode's lock.
-	unreachable bool  // The mount's last try could not reach the file, so the range may stay wide.
+	unrivalled  uint64 // No write from before this request needs the range.
+	refused     piece  // If the last write that was refused has another piece, it is this one.
+	passing     bool   // The mount is waiting for the inode's lock.
+	unreachable bool   // The mount's last try could not reach the file, so the range may stay wide.
 
 	unseen atomic.Bool   // The file has had a write that is unseen or asynchronous.
 	queued atomic.Uint32 // It is the thread.ID that has last asked for the inode's lock of such a file, until that has had it.
@@ -69,7 +70,7 @@ func (e *endRange) isQueued() bool {
 type piece struct{ handle, offset uint64 }
 
 // has reports whether a request's offset or size may have come from the kernel's size. The keeper raises that out of reach with no record.
-func (e *endRange) has(size uint64) bool {
+func (e *endRecord) has(size uint64) bool {
 	return e.Sizes.has(size) || size > 0 && e.Raised.has(size) || size == outOfReach
 }
 

@@ -29,18 +29,42 @@ var errRepeat = errors.New("another mount has changed the file's size during the
 // can take that from a file system as a request to try again, and the write then never ends.
 var errNoAppend error = unix.EINVAL
 
-// narrowEnds is for a request that has the inode's lock, and has been carried out. It needs n.mu.
+// narrowEnds is for a request that has the inode's lock, and has been carried out. It needs n.mu, and may release it meanwhile.
 func (n *node) narrowEnds(r *request, nextPiece uint64) {
+	if !n.awaitOldEnds(r, 0) {
+		return
+	}
 	late := n.mayLandOldSize()
 	n.ends.narrow(r.Unique, n.size, n.tooSmall || late, n.tooLarge || n.stranded || late, nextPiece)
 	n.wake()
 }
 
-// noteOwnLock is for a request by which the mount itself has the inode's lock.
+// awaitOldEnds is for a request that has the inode's lock. It reports whether no earlier write still needs the range, within a limit.
+// The lock does not prove that: an asynchronous append lets go of it if the size is raised just after its offset was chosen
+// (fuse_direct_IO in fs/fuse/file.c). It needs n.mu, and releases it meanwhile.
+func (n *node) awaitOldEnds(r *request, limit time.Duration) bool {
+	if n.writable == 0 || n.ends.isExact() || n.ends.unrivalled == r.Unique {
+		return true
+	}
+	ends := n.ends.endRecord
+	n.mu.Unlock()
+	ctx, cancel := context.WithTimeout(r.Context(), limit)
+	defer cancel()
+	err := r.AwaitEarlierWrites(ctx, ends.has)
+	if n.mu.Lock(); err == nil {
+		n.ends.unrivalled = r.Unique
+	}
+	return err == nil
+}
+
+// noteOwnLock is for a request by which the mount itself has the inode's lock. It waits for earlier writes, or a program that
+// repeats a refused one could keep the range wide for ever.
 func (n *node) noteOwnLock(r *request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.narrowEnds(r, 0)
+	if n.awaitOldEnds(r, settleLimit/2) {
+		n.narrowEnds(r, 0)
+	}
 }
 
 // countWrite counts a write from before the mount knows what it is.
@@ -117,6 +141,7 @@ func (s *sizes) noteOpen(r *request, n *node, flags uint32) {
 	n.mu.Lock()
 	first := n.writable == 1
 	if first {
+		n.ends.unrivalled = r.Unique
 		n.narrowEnds(r, 0)
 	}
 	if n.mu.Unlock(); !first {

@@ -83,6 +83,30 @@ func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T)
 	wantWholeUnseenRecords(a, b, "race", 0, 10, 50, func(file *os.File, record []byte) (int, error) { return appendByFlag(file, string(record)) })
 }
 
+// The kernel's size is too large, so the write lets go of the inode's lock. So does an append by flag if the size is raised within
+// its call, which no test can stage, and its request is the same. Others then have the lock before the write is judged.
+func TestAWriteThatHasLetGoOfTheLockKeepsItsOldEnd(t *testing.T) {
+	needAsync(t)
+	a, b := withKeeper(t, mount.RuleNoGates, mount.RuleNoStagedLapse)
+	for name, meanwhile := range map[string]func(*os.File){
+		"the mount": func(*os.File) {},
+		"a write":   func(log *os.File) { writeAt(t, log, 0, "o") },
+		"a chmod":   func(log *os.File) { must(t, log.Chmod(0o600)) },
+		"a crash":   func(log *os.File) { b.crash(); writeAt(t, log, 0, "o") },
+	} {
+		a.write(name, "old")
+		log := b.open(name, os.O_WRONLY|unix.O_DIRECT)
+		must(t, log.Sync())
+		call := asyncCall{fd: log.Fd(), buffer: []byte("OWN"), offset: 3}
+		finish := b.heldUp(mount.AtWrite, "3", func() error { _, err := asyncWays["io_uring"].do(call); return err })
+		writeAt(t, a.open(name, os.O_WRONLY), 3, "new")
+		meanwhile(log)
+		if err := finish(); !errors.Is(err, unix.EINTR) || string(a.content(name)) != "oldnew" {
+			t.Errorf("after %s, the write gave %v and left %q", name, err, a.content(name))
+		}
+	}
+}
+
 // Each write is under way when the serving process dies. Only the ledger says which of them may be an append.
 func TestASuccessorJudgesUnseenWritesAsItsPredecessorWould(t *testing.T) {
 	needAsync(t)

@@ -99,6 +99,9 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	}
 	n.mu.Lock()
 	c.locked = w.waits || n.ends.provesLock(r.Unique, end)
+	if c.locked && n.ends.isExact() { // so a lone writer is spared the look for earlier writes
+		n.ends.unrivalled = r.Unique
+	}
 	if n.appended = n.appended || w.appends; w.appends || w.onlyAtEnd {
 		c.nextPiece = end
 		n.ends.noteAppend(in.Offset, end)
@@ -121,6 +124,7 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		var written fsclient.Written
 		switch {
 		case n.wasTaken(r):
+			r.NoteMade()
 			inode, _, err := fs.client.Stat(r.Context(), n.ino)
 			return inode.Attr, err
 		case w.appends:
@@ -129,6 +133,9 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 			written, err = h.WriteAtEnd(r.Context(), writerOf(r, n), data, in.Offset)
 		default:
 			written, err = h.Write(r.Context(), writerOf(r, n), data, in.Offset)
+		}
+		if err == nil {
+			r.NoteMade()
 		}
 		return written.Attr, err
 	})

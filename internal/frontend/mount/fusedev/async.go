@@ -165,6 +165,29 @@ func (r *Request) AwaitEarlierPieces() error {
 	return nil
 }
 
+// AwaitEarlierWrites returns once each write to the request's node that the kernel sent before it, at a matching offset, has been
+// made or is over. If ctx ends first, it fails.
+func (r *Request) AwaitEarlierWrites(ctx context.Context, matches func(offset uint64) bool) error {
+	if err := r.conn.awaitArrivals(r.ctx); err != nil {
+		return err
+	}
+	for r.conn.find(func(s *serving) bool {
+		return s.write != directWrite{} && s.node == r.Node() && s.unique < r.Unique && !s.made && matches(s.write.offset)
+	}) != nil {
+		if clock.Sleep(ctx, lookAgainAfter) != nil {
+			return unix.EINTR
+		}
+	}
+	return nil
+}
+
+// NoteMade says that a write has been made, though its reply may have to wait.
+func (r *Request) NoteMade() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.serving.made = true
+}
+
 // newestWrites has the last direct write of each recent thread, since that may be over before an earlier one is looked at.
 type newestWrites struct {
 	mu    sync.Mutex

@@ -57,6 +57,7 @@ type serving struct {
 	since  clock.Instant
 
 	interrupted bool // so its caller waits for it
+	made        bool // it is a write whose bytes have their place
 
 	write   directWrite   // or zero
 	fills   uint64        // the handle of a read into the page cache, or zero
