@@ -10,4 +10,6 @@
 
 **Cost.** A look at a file that a dead worker was writing with `--save-on-close` waits until 10 s after the death. A tester measured 9.8 s where it had been 2.9, and 17 s beside a drain, since a new owner starts the time afresh. A worker's own cut of under 10 s no longer loses anything. No message or format has changed.
 
+[F23](F23-a-dead-saver-holds-others.md) has since taken that cost back: only a worker that shows itself alive gets the 10 s.
+
 **Test.** `fsclient.TestAnUnsavedWriteOutlastsTheSearchForADetour`, whose write gets EIO without the fix.

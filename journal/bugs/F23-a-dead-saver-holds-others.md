@@ -1,11 +1,22 @@
-# F23: a dead worker with `--save-on-close` holds others for 10 s or more (open)
+# F23: a dead worker with `--save-on-close` held others for 10 s or more
 
 **Found by** a tester, a model.
 
-**How it shows.** A mount with `--save-on-close` was frozen while it wrote 16 files. Another worker's appends to those waited for 9.8 s, and for up to 17 s if a node was drained 7 s into the wait. With 0.4.0 they waited for 2.9 s.
+**How it showed.** A mount with `--save-on-close` was frozen while it wrote 16 files. Another worker's appends to those waited for 9.8 s, and for up to 17 s if a node was drained 7 s into the wait. With 0.4.0 they waited for 2.9 s.
 
 **Cause.** The fix of [F2](F2-a-detour-outlasts-a-write-lease.md) lets a lease for unsaved writes last 10 s. Each new owner starts that time afresh, even after a clean handoff.
 
-**Why it is open.** A shorter lease brings back F2, which lost writes. A handoff could carry the time that has passed, which would remove the longer wait. There was no time to try that.
+**Fix.** The long term was meant for a worker that lives, so the worker now has to show that. Once a renewal is a quarter of a second late, it sends a **plea** twice a second through a node of each zone, which passes it to the owner.
+The lease lasts 3 s from the last renewal or plea, and at most 10 s from the last renewal.
 
-**Test.** `fsclient.TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly`, marked as expected to fail. It shows the 10 s, and has no drain.
+Pleas go over new connections. After a cut of 2 s, TCP can wait for another second before it repeats a packet on an old one, and that had cost 0.4.0 its leases. A new connection is tried four times a second.
+
+| Passed over | Why |
+| --- | --- |
+| Have a handoff carry the time that has passed | It removes only the wait past 10 s |
+| Have the owner go by the nodes' list of who is present | That list can be 24 s old |
+
+**Cost.** As in 0.4.0, a worker that is cut off from every node for 3 s can lose its unsaved writes. In a failover, each such worker opens three connections, and sends up to six small messages a second for each late lease.
+A mount of 0.4.0 cannot plead, so it keeps the 10 s, as every mount does until the upgrade is finalized.
+
+**Tests.** `fsclient.TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly` was the marked test, and now allows 4 s in place of 6. `TestAnUnsavedWriteOutlastsTheSearchForADetour` needs the pleas.

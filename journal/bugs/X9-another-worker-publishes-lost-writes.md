@@ -1,11 +1,19 @@
-# X9: another worker can publish a file that has lost unsaved writes (open)
+# X9: another worker can publish a file that has lost unsaved writes
+
+**Open** only while the writer has not come back.
 
 **Found by** a reviewer of the documents, a model.
 
-**How it shows.** With `--save-on-close`, a worker is cut off for over 10 s while another looks at its file. The writer's own rename then gives EIO, but the other's succeeds.
+**How it shows.** With `--save-on-close`, a worker is cut off for over 3 s while another looks at its file. The writer's own rename then gives EIO, but the other's succeeds.
 
 **Cause.** Only the writer knows whether it had unsaved writes when its lease was broken.
 
-**Why it is open.** An owner could mark every file whose lease it has broken. But most of those have lost nothing, and nobody could move the log of a dead worker until it was rewritten. That was reasoned, and not built. [F2](F2-a-detour-outlasts-a-write-lease.md) has raised the cut that it takes from 3 s.
+**Fix.** A writer whose write is refused, after a cut or for a quota, tells the owner before it tells its job. The owner marks the file as a salvage does, so nobody can rename or link it until its bytes change.
+The inode remembers which lease was broken until then, so a late word does not bar a file that a rerun has written since.
 
-**Test.** `mount.TestNoOtherWorkerPublishesAFileThatHasLostUnsavedWrites`, marked as expected to fail.
+**Cost.** One more call and commit for each such loss.
+
+**What is left, and why.** While a worker is silent, the owner has had the same messages from it whether it has unsaved writes or none. So it must refuse both files or neither.
+Refusing both would make the rerun of every dead worker's job fail as it moves the old log aside. Such a file has never been closed, and on any mount a rename of that can publish a part.
+
+**Tests.** `fsclient.TestNobodyPublishesAFileWhoseWriterHasLostAnUnsavedWrite` is for the fix. `mount.TestNoOtherWorkerPublishesAFileThatHasLostUnsavedWrites` is marked as expected to fail.

@@ -20,6 +20,9 @@ var (
 	// Makers lets a new file in a folder for publishing name the client that has made it.
 	Makers = Gate{Current, "naming the makers of unclosed files"}
 
+	// Pleas lets an inode say that the holder of its unsaved writes can plead, and which such lease was last broken.
+	Pleas = Gate{Current, "pleas for unsaved writes"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 

@@ -44,7 +44,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "preload", "Nothing. It fills caches, within the budget of prefetches."},
 	{"Client", "put", "As for write. The inode beside which a file is made only picks a shard."},
 	{"Client", "tree-job", "The user, as for change, and that it could reach the folders. Whoever knows a job's random number may call it off."},
-	{"Client", "renew-writes release-writes abandon-writes", "The lease is the sender's own."},
+	{"Client", "renew-writes release-writes abandon-writes lose-writes plead", "The lease is the sender's own."},
 	{"Client", "check-drafts", "That the sender wrote the files at those positions. If a salvage has lost those, a lie keeps the files from being renamed until they are written."},
 	{"ReadOnly", "store-immutable", "Nothing. The owner flushes only for an immutable inode that the bucket lacks."},
 	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},

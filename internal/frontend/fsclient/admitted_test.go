@@ -43,19 +43,3 @@ func TestALongAppendThatMeetsAQuotaLandsWholeOrNotAtAll(t *testing.T) {
 		}
 	})
 }
-
-func TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly(t *testing.T) {
-	knownbug.Open(t, "F23", "a look at the file waited for")
-	withPair(t, func(ctx context.Context, p pair) {
-		f := p.create(ctx, "frame", nil)
-		must(f.LeaseUnsaved(ctx, root))
-		p.cluster.Cut("a")
-		defer p.cluster.Heal("a")
-		began := time.Now()
-		if _, _, err := p.b.Stat(ctx, f.Ino()); err != nil {
-			p.Error(err)
-		} else if took := time.Since(began); took > 6*time.Second {
-			p.Errorf("a look at the file waited for %v", took)
-		}
-	})
-}

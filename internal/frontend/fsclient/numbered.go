@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -20,19 +21,24 @@ func (l *WriteLease) AllowsUnsaved() bool { return l.allowsUnsaved }
 // AttrAtGrant returns the file as it was when the lease began. It is zero for one that was adopted.
 func (l *WriteLease) AttrAtGrant() fsop.Attr { return l.attr }
 
-// Numbered is a write under a lease that AllowsUnsaved. Number and After are as in fsop.Write.
+// Numbered is a write under a lease that AllowsUnsaved. Number, After and Fresh are as in fsop.Write.
 type Numbered struct {
 	User                  fsop.User
 	Offset, Number, After uint64
+	Fresh                 bool
 }
 
 // WriteNumbered returns once at most fsop.MaxIO bytes are durable. Once the lease is closed, it fails with EIO.
+// After any refusal but OutOfTurn, nobody can rename or link the file until its bytes change.
 func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte) (fsop.Attr, error) {
 	defer l.Working()()
-	op := &fsop.Write{Ino: l.name.Ino, Offset: w.Offset, Sum: chunk.Sum(data), Grant: l.name.Grant, Number: w.Number, After: w.After}
+	op := &fsop.Write{Ino: l.name.Ino, Offset: w.Offset, Sum: chunk.Sum(data), Grant: l.name.Grant, Number: w.Number, After: w.After, Fresh: w.Fresh}
 	result, err := l.client.change(ctx, &fsop.Change{User: w.User, Write: op}, data)
 	if errors.Is(err, fsop.Fenced) {
 		err = syscall.EIO
+	}
+	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) && level.Pleas.Open(l.client.Level()) {
+		_, _ = call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name) // The caller hears of the loss either way.
 	}
 	l.client.forecast.wrote(l.name.Ino, result.Attr.Size)
 	return result.Attr, err

@@ -44,6 +44,15 @@ func TestNumberedWritesAreMadeOnceAndInOrder(t *testing.T) {
 	})
 }
 
+func TestAFreshWriteIsNeverPassedOver(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		lease := must(p.create(ctx, "frame", nil).LeaseUnsaved(ctx, root))
+		must(lease.WriteNumbered(ctx, fsclient.Numbered{Offset: 1, Number: 2, Fresh: true}, []byte("2")))
+		_, err := lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1, Fresh: true}, []byte("1"))
+		p.want(err, syscall.EIO)
+	})
+}
+
 func TestWithoutTurnsAFileHoldsNoPrefixOfItsWrites(t *testing.T) {
 	defer namespace.RuleWritesInTurn.Omit()()
 	inPair(t, func(ctx context.Context, p pair) {
@@ -161,6 +170,43 @@ func TestAnUnsavedWriteOutlastsTheSearchForADetour(t *testing.T) {
 		inode, _, err := p.b.Stat(ctx, f.Ino())
 		if p.want(cmp.Or(err, <-saved), nil); inode.Size != 1 {
 			p.Errorf("the file has %d bytes", inode.Size)
+		}
+	})
+}
+
+func TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "frame", nil)
+		must(f.LeaseUnsaved(ctx, root))
+		p.cluster.Cut("a")
+		defer p.cluster.Heal("a")
+		began := time.Now()
+		if _, _, err := p.b.Stat(ctx, f.Ino()); err != nil {
+			p.Error(err)
+		} else if took := time.Since(began); took > 4*time.Second {
+			p.Errorf("a look at the file waited for %v", took)
+		}
+	})
+}
+
+func TestNobodyPublishesAFileWhoseWriterHasLostAnUnsavedWrite(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		for name, want := range map[string]error{"short": syscall.EIO, "rewritten": nil} {
+			f := p.create(ctx, name, nil)
+			lease := must(f.LeaseUnsaved(ctx, root))
+			p.cluster.Cut("a")
+			_, _, err := p.b.Stat(ctx, f.Ino())
+			rewrite := func() { must(p.b.Open(f.Ino()).Write(ctx, root, []byte("again"), 0)) }
+			if p.want(err, nil); want == nil {
+				rewrite()
+			}
+			p.cluster.Heal("a")
+			_, err = lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("lost"))
+			p.want(err, syscall.EIO)
+			_, err = p.b.Link(ctx, root, fsop.Link{Ino: f.Ino(), Dir: ident.Root, Name: name + " as it is"})
+			p.want(err, want)
+			rewrite()
+			must(p.b.Link(ctx, root, fsop.Link{Ino: f.Ino(), Dir: ident.Root, Name: name + " mended"}))
 		}
 	})
 }

@@ -72,6 +72,7 @@ type writeLeases struct {
 	carried  atomic.Int64  // the clock.Instant at which an owner last answered a largeMessage
 	mu       sync.Mutex
 	byInode  map[ident.Ino]*WriteLease
+	pleading map[string]int // It counts the leases that plead through each node.
 }
 
 // writeLease returns the inode's lease, and whether the caller has added it and so must start it.
@@ -126,7 +127,7 @@ func (f *File) leaseWrites(ctx context.Context, user fsop.User, asked fsop.Lease
 				if l.name.Grant, l.err = result.Token, err; err == nil {
 					l.extend(sent)
 				}
-				l.run()
+				l.run(asked.Unsaved)
 			})
 		}
 		if _, err := await(ctx, l.granted); err != nil {
@@ -156,7 +157,7 @@ func (c *Client) AdoptWriteLease(ino ident.Ino, grant ident.Pos, until clock.Ins
 	if added {
 		l.name.Grant = grant
 		l.extend(until.Add(-trustWritesFor))
-		c.spawn(l.run)
+		c.spawn(func() { l.run(true) })
 	}
 	<-l.granted
 	return l
@@ -242,10 +243,13 @@ func (l *WriteLease) extend(sent clock.Instant) {
 }
 
 // run sees a lease through, from the owner's answer to its close.
-func (l *WriteLease) run() {
+func (l *WriteLease) run(mayHaveUnsaved bool) {
 	c := l.client
 	close(l.granted)
 	if l.err == nil {
+		if mayHaveUnsaved {
+			c.spawn(l.pleadWhenLate)
+		}
 		closed := l.renew()
 		if closed {
 			c.log.Warn("a write lease was lost, since another client wanted the file while this one was silent", "inode", l.name.Ino)

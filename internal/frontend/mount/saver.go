@@ -113,9 +113,13 @@ func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset ui
 	if !s.mayTake(h) || w.onlyAtEnd && offset != n.size || offset+length > fsop.MaxFileSize {
 		return fsop.Attr{}, false, nil
 	}
+	if r.Unique < u.newest { // The owner would take it for a repeat. Only an asynchronous request can be overtaken.
+		return fsop.Attr{}, false, nil
+	}
+	u.newest = r.Unique
 	into := u.tail(r, offset, length)
-	if into == nil { // Requests that have the inode's lock are numbered in order.
-		into = &run{runRecord: runRecord{Node: n.id, Serial: state.keptSoFar.Add(1), Number: r.Unique, Offset: offset, UID: r.Uid, GID: r.Gid}}
+	if into == nil {
+		into = &run{fresh: true, runRecord: runRecord{Node: n.id, Serial: state.keptSoFar.Add(1), Number: r.Unique, Offset: offset, UID: r.Uid, GID: r.Gid}}
 	}
 	if _, err := state.kept.WriteAt(data, into.place()+int64(into.length())); err != nil {
 		return fsop.Attr{}, false, nil //nolint:nilerr // A write that waits needs no such memory.
@@ -151,7 +155,7 @@ func (s *saver) noteWrite(n *node, last *run, length uint64) {
 func (s *saver) sendDue(n *node) {
 	u, lease := &n.unsaved, n.writeLease
 	for due := u.next(); due != nil; due = u.next() {
-		write := fsclient.Numbered{Offset: due.Offset, Number: due.Number, User: fsop.User{UID: due.UID, GID: due.GID, Checked: true}}
+		write := fsclient.Numbered{Offset: due.Offset, Number: due.Number, Fresh: due.fresh, User: fsop.User{UID: due.UID, GID: due.GID, Checked: true}}
 		if u.sending > 0 {
 			write.After = u.runs[u.sending-1].Number
 		}
@@ -314,7 +318,7 @@ func (s *saver) inherit() (files []*node) {
 	}
 	var runs []*run
 	for record, saved := range runRecords.All(state.ledger) {
-		runs = append(runs, &run{saved, record, true})
+		runs = append(runs, &run{runRecord: saved, record: record, sealed: true})
 	}
 	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.Number, b.Number) })
 	for _, left := range runs {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -107,6 +108,31 @@ func TestSomeWritesAreSavedAtOnceWithSaveOnClose(t *testing.T) {
 	file, follower := b.startFrame("followed", os.O_WRONLY), a.open("followed", os.O_RDONLY)
 	add(t, file, "c")
 	wantEqual(t, "the other kernel's size", kernelsSize(t, follower), 3)
+}
+
+func TestAnAsynchronousWriteIsNotTakenForItsThreadsNextCall(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	defer b.holdSaves()()
+	frame, pipe := b.startFrame("frame", os.O_WRONLY), make([]int, 2)
+	must(t, unix.Pipe2(pipe, unix.O_CLOEXEC))
+	defer unix.Close(pipe[1])
+	room, err := unix.FcntlInt(uintptr(pipe[1]), unix.F_GETPIPE_SZ, 0)
+	must(t, err)
+	_, err = unix.Write(pipe[1], make([]byte, room))
+	must(t, err)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	awaits, done := make(chan func() (int, error), 1), make(chan error, 1)
+	go func() {
+		_, err := (<-awaits)()
+		done <- errors.Join(err, unix.Close(pipe[0]))
+	}()
+	await, err := submitAIO(asyncCall{fd: frame.Fd(), buffer: []byte("B"), offset: 1})
+	must(t, err)
+	awaits <- await
+	_, _ = unix.Write(pipe[1], []byte("x")) // It sleeps until the other end is closed.
+	must(t, <-done)
+	a.wantContent("frame", "aB")
 }
 
 func TestChangesFollowTheUnsavedWritesBeforeThem(t *testing.T) {

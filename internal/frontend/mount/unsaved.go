@@ -62,6 +62,7 @@ type run struct {
 	runRecord
 	record *ledger.Record[runRecord]
 	sealed bool // It may have been sent, so it must not grow.
+	fresh  bool // No predecessor can have sent it.
 }
 
 // unsaved is the writes to one file that have been answered and are not yet durable. The node's lock guards it.
@@ -74,6 +75,7 @@ type unsaved struct {
 	bytes   uint64
 	reach   uint64 // The file is at least this long once they are saved. It is zero if there are none.
 	sending int    // So many of the first runs are in flight.
+	newest  uint64 // It is the number of the last request that this process has taken.
 	// outOfTurn is set from when a run has overtaken another until none is in flight.
 	outOfTurn bool
 

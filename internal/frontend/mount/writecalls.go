@@ -113,7 +113,7 @@ func (w *writeRequest) fit(t *thread.Transfer, seen []thread.Transfer, extends, 
 	// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
 	switch {
 	case !t.Async && !w.mayBeLinked() && c.appends == w.hasAppendFlag():
-		fits = true
+		fits = extends || mayBeEnd || c.appends || w.liesIn(t)
 	case !c.appends && t.Async && !w.hasAppendFlag():
 		isSplit := w.length() < t.Length() && t.Length() <= fusedev.MaxIO
 		fits = isSplit && w.liesIn(t) && (!mayBeEnd || w.isPlainIn(seen))

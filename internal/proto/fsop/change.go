@@ -243,6 +243,8 @@ type Write struct {
 	Unrenewed bool
 	// ByMaker says that the descriptor has made the file, which may be Unclosed.
 	ByMaker bool
+	// Fresh says that the write has had no other ticket. It then fails with EIO where it would be passed over.
+	Fresh bool
 }
 
 // IsWriteBack reports whether the write has stores through a mapping.

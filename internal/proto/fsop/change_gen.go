@@ -3196,8 +3196,8 @@ func (z *Whole) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -3216,6 +3216,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.After)
 	o = msgp.AppendBool(o, z.Unrenewed)
 	o = msgp.AppendBool(o, z.ByMaker)
+	o = msgp.AppendBool(o, z.Fresh)
 	return
 }
 
@@ -3308,6 +3309,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fresh, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fresh")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3322,7 +3331,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + z.Grant.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -8,13 +8,13 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple LeaseWrites WriteLease RenewWritesRequest RenewWritesReply
+//msgp:vartuple LeaseWrites WriteLease RenewWritesRequest RenewWritesReply Plea
 
 // WriteLeaseTerm is how long after its last renewal arrived a write lease can be closed without its holder.
 const WriteLeaseTerm = clock.LeaseTerm
 
 // UnsavedLeaseTerm is the same for a lease with Unsaved, whose close loses writes that have returned. Like a lock, it
-// outlasts its holder's search for a way around a node that it cannot reach.
+// outlasts its holder's search for a way around a node that it cannot reach. A holder that can Plead gets it only while it does.
 const UnsavedLeaseTerm = KeepLocksFor
 
 // The calls of a write lease's holder.
@@ -27,7 +27,17 @@ var (
 	ReleaseWrites = wire.Method[WriteLease, wire.Empty]{ID: 232, Name: "release-writes", Role: creds.Client, Confined: wire.ByInodes}
 	// AbandonWrites is ReleaseWrites for a holder that has lost some of its stores.
 	AbandonWrites = wire.Method[WriteLease, wire.Empty]{ID: 239, Name: "abandon-writes", Role: creds.Client, Confined: wire.ByInodes}
+	// Plead goes to any node, which tells the shard's owner that a holder whose renewals are late still lives.
+	Plead = wire.Method[Plea, wire.Empty]{ID: 236, Name: "plead", Role: creds.Client, Confined: wire.NoFiles, Lane: wire.Probe}
+	// LoseWrites says that a write which had been answered under the lease was refused. Nobody can then publish the file as it is.
+	LoseWrites = wire.Method[WriteLease, wire.Empty]{ID: 237, Name: "lose-writes", Role: creds.Client, Confined: wire.ByInodes}
 )
+
+// Plea is for all of a client's leases with Unsaved on one shard. It lasts for WriteLeaseTerm.
+type Plea struct {
+	Client ident.Client
+	Shard  ident.Shard
+}
 
 // LeaseWrites asks for the sole right to a regular file's bytes, so that the client may change them in its own memory
 // and write them back later. Result.Token is the grant. A client that has the lease already gets the same grant.

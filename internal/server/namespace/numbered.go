@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"syscall"
+
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -34,6 +36,8 @@ func (v View) IsEarly(w *fsop.Write) (bool, error) {
 func (n *inode) takeTurn(w *fsop.Write) (repeated bool, _ error) {
 	switch {
 	case w.Number == 0 || !RuleWritesInTurn.Kept():
+	case w.Number <= n.Written && w.Fresh:
+		return false, syscall.EIO
 	case w.Number <= n.Written:
 		return true, nil
 	case w.After > n.Written:
@@ -42,4 +46,14 @@ func (n *inode) takeTurn(w *fsop.Write) (repeated bool, _ error) {
 		n.Written = w.Number
 	}
 	return false, nil
+}
+
+// LoseWrites marks a file as short of a write under a lease, unless somebody has changed its bytes since that was broken.
+func (t *Txn) LoseWrites(lease fsop.WriteLease) error {
+	node, open, err := t.leased(lease)
+	if !node.Short && (open && node.Unsaved || node.Broken != 0 && node.Broken == lease.Grant) {
+		node.Short = true
+		t.putRow(inodeKey(node.Ino), &node)
+	}
+	return err
 }

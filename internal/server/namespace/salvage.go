@@ -225,16 +225,17 @@ func (t *Txn) MarkShort(wrote fsop.FileVersions) error {
 // RuleNoShortPublication covers the writer whose close returned just before the journals were lost, and the one that exited.
 var RuleNoShortPublication = rule.Declare("a rename or a link is refused if a salvage has given up its client's writes to the file")
 
-// checkFitToPublish fails with EIO if a step would give a name to a file that a salvage has left short, or put a
+// checkFitToPublish fails with EIO if a step would give a name to a file that is short of a lost write, or put a
 // lost file in the place of another. The node has no number if the file is gone.
 func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 	var unfit bool
 	switch {
-	case t.SalvagedAt == 0 || t.promised || !RuleNoShortPublication.Kept():
-	case node.Ino == 0:
-		unfit = step.Publishes || step.Wrote != 0 && step.Wrote < t.SalvagedAt
+	case t.promised || !RuleNoShortPublication.Kept():
 	case step.Add >= 0 && node.Short:
 		unfit = true
+	case t.SalvagedAt == 0:
+	case node.Ino == 0:
+		unfit = step.Publishes || step.Wrote != 0 && step.Wrote < t.SalvagedAt
 	case step.Add >= 0 && node.Fixed&fsop.Unclosed != 0 && !node.IsImmutable() && node.DataVersion <= t.SalvagedAt:
 		unfit = true // Its maker was still at work in the last record that the salvage has kept.
 	case step.Wrote != 0:

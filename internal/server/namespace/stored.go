@@ -56,7 +56,7 @@ type inode struct {
 	UndoneFrom ident.Pos
 	// FormerShards are the other shards on which a file has lost names, oldest first. Its purge waits for each.
 	FormerShards []ident.Shard
-	// Short is set from when a salvage is known to have lost a write to the file until its bytes are next changed.
+	// Short is set from when a write to the file is known to be lost until its bytes are next changed.
 	Short bool
 	// Unsaved is that of the open write lease, and Written is the number of its last write.
 	Unsaved bool
@@ -76,6 +76,10 @@ type inode struct {
 	// Listed has the folders of the names that Outside counts, or with ListsInside those of all the others.
 	Listed      []ident.Ino
 	ListsInside bool
+	// Pleads is set if the holder of the lease with Unsaved can fsop.Plead.
+	Pleads bool
+	// Broken is the Grant of such a lease that was closed without its holder, until the file's bytes are next changed.
+	Broken ident.Pos
 }
 
 // chunkRange has the chunks with First <= index < End.

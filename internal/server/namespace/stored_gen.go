@@ -1357,8 +1357,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1435,6 +1435,12 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.ListsInside)
+	o = msgp.AppendBool(o, z.Pleads)
+	o, err = z.Broken.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Broken")
+		return
+	}
 	return
 }
 
@@ -1691,6 +1697,22 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Pleads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pleads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Broken.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Broken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1713,7 +1735,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0002 := range z.Listed {
 		s += z.Listed[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + z.Broken.Msgsize()
 	return
 }
 

@@ -90,7 +90,7 @@ func (t *Txn) setSize(node *inode, size uint64) {
 
 func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
 	t.touchData(node)
-	node.Short = false
+	node.Short, node.Broken = false, 0
 	if !user.KeepsSetID() {
 		dropSetID(node, user)
 	}

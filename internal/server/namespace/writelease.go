@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -63,13 +64,15 @@ func (v View) IsOpen(lease fsop.WriteLease) (bool, error) {
 	return open, err
 }
 
-// TermOf returns for how long the holder of a write lease may be silent.
-func (v View) TermOf(lease fsop.WriteLease) (time.Duration, error) {
-	node, open, err := v.leased(lease)
-	if open && node.Unsaved {
-		return fsop.UnsavedLeaseTerm, nil
+// TermOf returns for how long a write lease lasts without a renewal, and for how long while its holder pleads.
+func (v View) TermOf(lease fsop.WriteLease) (silent, pleading time.Duration, _ error) {
+	switch node, open, err := v.leased(lease); {
+	case !open || !node.Unsaved:
+		return fsop.WriteLeaseTerm, fsop.WriteLeaseTerm, err
+	case node.Pleads:
+		return fsop.WriteLeaseTerm, fsop.UnsavedLeaseTerm, nil
 	}
-	return fsop.WriteLeaseTerm, err
+	return fsop.UnsavedLeaseTerm, fsop.UnsavedLeaseTerm, nil
 }
 
 func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
@@ -87,7 +90,7 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 		if !holds {
 			node.Writer, node.Grant, node.Unmapped, node.Written = req.Ticket.Client, t.pos, asked.Unmapped, 0
 		}
-		node.Unsaved = asked.Unsaved
+		node.Unsaved, node.Pleads = asked.Unsaved, asked.Unsaved && req.CallerLevel > level.Previous && level.Pleas.Open(t.Level())
 		t.putRow(inodeKey(node.Ino), &node)
 		if RuleGrantRevokes.Kept() {
 			t.outdate(fsop.AttrKey(node.Ino))
@@ -100,9 +103,14 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 
 // CloseWrites ends a write lease, if it is open. That revokes nothing: a client that has cached a Writer too many only
 // asks the owner before it reads.
-func (t *Txn) CloseWrites(lease fsop.WriteLease) error {
+func (t *Txn) CloseWrites(lease fsop.WriteLease) error { return t.closeWrites(lease, false) }
+
+func (t *Txn) closeWrites(lease fsop.WriteLease, broken bool) error {
 	node, open, err := t.leased(lease)
 	if open {
+		if node.Pleads = false; broken && node.Unsaved && level.Pleas.Open(t.Level()) {
+			node.Broken = node.Grant
+		}
 		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0
 		t.putRow(inodeKey(node.Ino), &node)
 	}
@@ -141,7 +149,7 @@ func (t *Txn) BreakWrites(lease fsop.WriteLease) error {
 		}
 		t.putLocks(lease.Ino, len(held), held)
 	}
-	return t.CloseWrites(lease)
+	return t.closeWrites(lease, true)
 }
 
 func isSpoilt(held []fsop.Lock) bool { return len(held) > 0 && held[0].Spoilt }

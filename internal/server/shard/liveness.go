@@ -35,6 +35,7 @@ type clientLiveness struct {
 	marked           clock.Instant
 	lockers, writers map[holding]clock.Instant
 	makers           makerWords
+	pleas            map[ident.Client]clock.Instant
 	// unlisted is when no configuration was last known to name the owner, since it had woken without the bucket.
 	unlisted clock.Instant
 	// ticked is when the owner was last known to run. inside counts each client's renewals that it has yet to answer.
@@ -53,7 +54,7 @@ type clientLiveness struct {
 
 func newClientLiveness() clientLiveness {
 	return clientLiveness{
-		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{}, makers: makerWords{},
+		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{}, makers: makerWords{}, pleas: map[ident.Client]clock.Instant{},
 		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{},
 	}
 }
@@ -68,6 +69,7 @@ func decrement[K comparable](counts map[K]int, key K) {
 func (k *clientLiveness) forget(now clock.Instant) {
 	k.queues.forget(now)
 	k.makers.forget(now)
+	maps.DeleteFunc(k.pleas, func(_ ident.Client, at clock.Instant) bool { return now.Sub(at) > fsop.WriteLeaseTerm })
 	maps.DeleteFunc(k.lockers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.KeepLocksFor })
 	maps.DeleteFunc(k.writers, func(_ holding, at clock.Instant) bool { return now.Sub(at) > fsop.UnsavedLeaseTerm })
 }

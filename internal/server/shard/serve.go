@@ -42,6 +42,7 @@ func (h *Host) serveClients() {
 	handle(h, fsop.LeaseSize, inodeShard, (*owner).leaseSize)
 	handle(h, fsop.LeaseOwners, inodeShard, (*owner).leaseOwners)
 	serveRollCalls(h, inodeShard)
+	servePleas(h)
 	handle(h, fsop.Store, inodeShard, storeImmutable)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
 	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)

@@ -81,11 +81,13 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 		var left time.Duration
 		var woken <-chan struct{}
 		err := o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Published: o.commits.Wake, Build: func(t *namespace.Txn) (err error) {
-			term, err := t.TermOf(lease)
+			silent, pleading, err := t.TermOf(lease)
 			if err != nil {
 				return err
 			}
-			if woken, left = o.commits.Woken(), o.writeLeaseLeft(holding{lease.Client, lease.Ino}, term); left <= 0 || !RuleCloseWaits.Kept() {
+			held, pleaLeft := holding{lease.Client, lease.Ino}, o.termRemaining(fsop.WriteLeaseTerm, o.liveness.pleas[lease.Client])
+			woken, left = o.commits.Woken(), max(o.writeLeaseLeft(held, silent), min(o.writeLeaseLeft(held, pleading), pleaLeft))
+			if left <= 0 || !RuleCloseWaits.Kept() {
 				open = false
 				return t.BreakWrites(lease)
 			}
