@@ -34,6 +34,25 @@ A folder that was made after the walk began has held only what has arrived in it
 
 A subfolder that leaves the source no longer fails the clone. Its copy is dropped whole, which is what a later walk would have seen. So temporary folders are harmless too.
 
+### What a name may hold
+
+All that went by inodes, and testers found holes about names three times ([D18](bugs/D18-a-clone-lacks-a-republished-folder.md), [D21](bugs/D21-a-clone-has-what-a-name-never-had.md)).
+A publisher puts a new version in the old one's place, and then takes the old one apart. The clone read the old one after that, under the name that it had listed.
+
+| Option | Verdict |
+| --- | --- |
+| Copy the successor if a folder has been replaced and its entries have changed | It misses a change further down, a file that is rewritten, and a folder that has no successor. |
+| Look the name up again after each copy | Two buffers that take turns are back in place by then. |
+| Rename each copy as its original is renamed | A half-filled `next` would become `cur`. |
+| Ask the folder's arrivals whether the inode has come back | A busy owner forgets within one flush. |
+| Ask the inode for the record of its last rename | Chosen. Repairs already kept that, so nothing new is stored. |
+
+A copy is kept if its inode has not moved since it was seen at the name, or has not changed. For a file the second is usually known at no cost, since the listing and the clone both give its version.
+A folder is asked when all below it is copied, and again whenever the catch-up has touched something below it. Its rights are checked at the same moments.
+
+That alone would refuse every clone beside something that never stops moving. So the job remembers a hash of each copy that it could not keep. If a later copy has the same hash, nothing has changed in between, and any name from that time will do.
+A queue of files that are renamed and rewritten would also leave one without a place in every round. So once a round has missed only files, the next ones owe only those.
+
 ## The simulator
 
 `testkit/simulation/jobs` keeps files and folders moving, exchanging and passing through temporary folders during clones, removals and repairs, with kills, pauses, cuts, resizes and salvages.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -15,23 +16,29 @@ const cloneTries = 8
 // Clone makes a regular file that shares the bytes of one version of another. The name appears only once the file is whole.
 // It fails with EBUSY if each version is gone before it has been cloned.
 func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop.Attr, error) {
+	made, _, err := c.CloneVersion(ctx, user, op)
+	return made, err
+}
+
+// CloneVersion is Clone, and also returns the DataVersion of the source that it has cloned.
+func (c *Client) CloneVersion(ctx context.Context, user fsop.User, op fsop.Clone) (fsop.Attr, ident.Pos, error) {
 	if !level.Snapshots.Open(c.Level()) {
-		return fsop.Attr{}, syscall.EOPNOTSUPP
+		return fsop.Attr{}, 0, syscall.EOPNOTSUPP
 	}
 	for range cloneTries {
 		result, err := c.change(ctx, &fsop.Change{User: user, Clone: &op}, nil)
 		if err != nil || result.Attr.Nlink > 0 {
-			return result.Attr, err
+			return result.Attr, result.Token, err
 		}
 		made, err := c.finishClone(ctx, user, op, result)
 		if err != nil && result.Attr.Project != 0 {
 			c.refund(result.Attr.Ino)
 		}
 		if !errors.Is(err, syscall.EBUSY) {
-			return made, err
+			return made, result.Token, err
 		}
 	}
-	return fsop.Attr{}, syscall.EBUSY
+	return fsop.Attr{}, 0, syscall.EBUSY
 }
 
 // finishClone fills and names a clone that was begun without a name.

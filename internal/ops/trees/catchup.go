@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -24,11 +23,12 @@ import (
 //
 // Whatever is in the source when such a round begins is in some folder. It has either kept its name there since the listing,
 // or has arrived. So one round is enough, unless an owner has forgotten, or the round leaves a living inode without a place.
+// If those are only files, the later rounds owe the clone nothing else, so a stream of new files cannot keep it going.
 
 // RuleCatchUp is what makes a clone whole beside renames.
 var RuleCatchUp = rule.Declare("a clone copies what was renamed behind its walk")
 
-const mostRounds = 32
+const mostRounds = 96
 
 func inParallel[T any](ctx context.Context, all []T, visit func(context.Context, T) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
@@ -56,26 +56,28 @@ func (c *cloning) checkIntact(ctx context.Context, source place) error {
 // catchUp follows the walk of a live tree.
 func (c *cloning) catchUp(ctx context.Context) error {
 	c.walked = true
-	asked := 0 // So many folders have answered in this round.
+	asked, dropped := 0, false // So many folders have answered in this round.
+	c.unsettled.Store(true)
 	for range mostRounds {
-		if c.noteDrops(); c.unsettled.Swap(false) {
+		if c.noteDrops(); c.beginsRound(asked == len(c.met) && !dropped) {
 			asked = 0
 		}
 		next := c.met[asked:]
-		if asked = len(c.met); len(next) == 0 || !RuleCatchUp.Kept() {
+		if asked = len(c.met); len(next) == 0 && !dropped || !RuleCatchUp.Kept() {
 			return nil
 		}
-		if err := c.gather(ctx, next); err != nil {
+		err := c.gather(ctx, next)
+		for turns, displaced := len(c.arrivals), true; err == nil && displaced && turns > 0; turns-- { // A rotation takes a turn for each name.
+			displaced, err = c.copyLacking(ctx)
+		}
+		if err == nil {
+			dropped, err = c.checkAmended(ctx)
+		}
+		if err != nil {
 			return err
 		}
-		for turns, displaced := len(c.arrivals), true; displaced && turns > 0; turns-- { // A rotation takes a turn for each name.
-			var err error
-			if displaced, err = c.copyLacking(ctx); err != nil {
-				return err
-			}
-		}
 	}
-	return fmt.Errorf("files or folders in %q keep being moved, so nothing was cloned: try again, or clone from a snapshot", c.met[0].path)
+	return errRestless(c.met[0].path)
 }
 
 // gather learns the arrivals in some folders. It drops the copies of those that have left the source, since they may have been
@@ -99,9 +101,7 @@ func (c *cloning) gather(ctx context.Context, folders []*folder) error {
 			c.unsettled.Store(true)
 		}
 		if err == nil && f.left && f.isKept() {
-			if err = c.drop(ctx, f.parent, f.name); err == nil {
-				err = c.copyReplacement(ctx, f)
-			}
+			err = c.replace(ctx, f)
 		}
 	}
 	return err
@@ -120,36 +120,17 @@ func (c *cloning) askWhetherMade(ctx context.Context, f *folder) error {
 	return unlessGone(err)
 }
 
-// copyReplacement clones whatever has a dropped folder's name, if a rename may have passed that on. The name then never was free.
-func (c *cloning) copyReplacement(ctx context.Context, gone *folder) error {
-	in := gone.parent
-	now, err := c.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: in.from.Ino, Since: in.from.DataVersion})
-	if err != nil {
-		return unlessGone(err)
+// replace drops a folder's copy, and clones whatever a rename has put in its place.
+func (c *cloning) replace(ctx context.Context, f *folder) error {
+	if err := c.drop(ctx, f.parent, f.name); err != nil {
+		return err
 	}
-	passedOn := now.Forgotten
-	for _, entry := range now.Entries {
-		if len(now.Made) > 0 && now.Made[0] == entry.Ino { // Both lists are in order.
-			now.Made, passedOn = now.Made[1:], passedOn && entry.Name != gone.name
-		} else if entry.Name == gone.name && entry.Ino != gone.from.Ino {
-			passedOn = true
-		}
+	next, err := c.successor(ctx, f.parent.place(fsop.DirEntry{Name: f.name, Entry: fsop.Entry{Ino: f.from.Ino}}), true)
+	if err != nil || next.Ino == 0 {
+		return next.fail("clone", err)
 	}
-	if !passedOn {
-		return nil
-	}
-	return c.copySuccessor(ctx, in.place(fsop.DirEntry{Name: gone.name, Entry: fsop.Entry{Ino: gone.from.Ino}}), in.made.Ino, gone.name)
-}
-
-// followRights keeps a copy, which may have entries from both before and after a change of rights, closed to whoever either kept out.
-func (f *folder) followRights(now *fsop.Attr) error {
-	if now.DataVersion == f.from.DataVersion || !f.isKept() {
-		return nil
-	} else if now.UID != f.from.UID || now.GID != f.from.GID || now.ACL != f.from.ACL {
-		return fmt.Errorf("the owner or the ACL of %q has changed meanwhile, so nothing was cloned: try again, or clone from a snapshot", f.path)
-	}
-	f.from.Mode &= now.Mode | ^uint32(0o077)
-	return nil
+	c.Done.Add(-1)
+	return c.copy(ctx, next, f.parent.made.Ino, f.name)
 }
 
 func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.ArrivalsReply, error) {
@@ -159,8 +140,8 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 	} else if now.SalvagedAt > f.from.DataVersion {
 		return nil, errors.New("a salvage may have lost parts of the copy, so nothing was cloned: try again")
 	}
-	if err := f.followRights(&now.Attr); err != nil {
-		return nil, err
+	if now.Attr.DataVersion != f.from.DataVersion && (now.Forgotten || len(now.Entries) > 0) {
+		f.amend()
 	}
 	c.noteArrived(f, now.Entries, now.Made)
 	if f.since = now.Attr.DataVersion; !now.Forgotten {
@@ -194,19 +175,14 @@ func (c *cloning) hasLeft(ctx context.Context, f *folder, now *treejob.ArrivalsR
 // drop takes a name from the clone. What it stood for may still be in the source, and have moved on since this round began.
 func (c *cloning) drop(ctx context.Context, in *folder, name string) error {
 	if in == nil {
-		return errLeft(c.met[0].path)
+		return c.errTopDropped()
 	}
-	made, err := c.live.Lookup(ctx, in.made.Ino, name)
-	if err != nil {
-		return err
+	if in.amend(); c.child(in.made.Ino, name) == nil {
+		if was, err := c.source.Stat(ctx, c.copiedAs(in, name)); unlessGone(err) != nil || err == nil && was.Nlink > 0 {
+			c.unsettled.Store(true)
+		}
 	}
-	if f := c.copies[made.Ino]; f != nil {
-		f.dropped = true
-	} else if was, err := c.source.Stat(ctx, c.copiedAs(in, name)); unlessGone(err) != nil || err == nil && was.Nlink > 0 {
-		c.unsettled.Store(true)
-	}
-	delete(in.has, nameHash(name))
-	return c.uncounted().remove(ctx, place{in.path + "/" + name, &in.made, made})
+	return c.discard(ctx, in.path+"/"+name, in.made.Ino, name)
 }
 
 // copyLacking gives a name in the clone to each inode that has arrived somewhere and has none. It reports whether
@@ -236,7 +212,12 @@ func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 		return false, err
 	}
 	return displaced, inParallel(ctx, slices.Collect(maps.Values(chosen)), func(ctx context.Context, at arrival) error {
-		return c.copy(ctx, at.in.place(at.DirEntry), at.in.made.Ino, at.Name)
+		at.in.amend()
+		err := c.copy(ctx, at.in.place(at.DirEntry), at.in.made.Ino, at.Name)
+		if c.copiedAs(at.in, at.Name) != at.Ino {
+			c.miss(at.Entry)
+		}
+		return err
 	})
 }
 

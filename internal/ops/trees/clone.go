@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,9 +27,13 @@ type cloning struct {
 }
 
 type firstLink struct {
-	made chan struct{} // It is closed once ino is set, or has failed to be.
-	ino  ident.Ino
+	from   *fsop.Attr
+	made   chan struct{} // It is closed once the rest is set, or has failed to be.
+	ino    ident.Ino
+	copied state
 }
+
+func (c *cloning) catchesUp() bool { return c.snapshot == 0 && c.guarded }
 
 // namesSnapshots reports whether a path leads into the folder of snapshots. As in a mount, a real entry hides that.
 func (j *Job) namesSnapshots(ctx context.Context, names []string) (bool, error) {
@@ -82,19 +87,22 @@ func (j *Job) findTarget(ctx context.Context, path string) (at place, _ error) {
 
 // copyAll clones the source to a new name. A folder gets its attributes last, since it may have to be changed until then.
 func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name string) (err error) {
-	catchesUp := c.snapshot == 0 && c.guarded
-	if _, err = c.open(ctx, c.source, source, 0); err == nil && catchesUp {
+	if _, err = c.open(ctx, c.source, source, 0); err == nil && c.catchesUp() {
 		err = c.checkIntact(ctx, source)
 	}
 	if unlessGone(err) != nil {
 		return source.fail("clone", err)
 	}
+	above, err := c.foldersAbove(ctx, source)
+	if err != nil {
+		return source.fail("clone", err)
+	}
 	if err = c.copy(ctx, source, dir, name); len(c.met) == 0 {
-		return err
-	} else if err == nil && catchesUp {
+		return cmp.Or(err, c.checkUnmoved(ctx, source, above))
+	} else if err == nil && c.catchesUp() {
 		err = c.catchUp(ctx)
 	}
-	if err = cmp.Or(c.checkStayed(ctx, source), err); err != nil {
+	if err = cmp.Or(c.checkStayed(ctx, source), err, c.checkUnmoved(ctx, source, above)); err != nil {
 		return err
 	}
 	return inParallel(ctx, c.met, func(ctx context.Context, f *folder) error {
@@ -105,40 +113,60 @@ func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name
 	})
 }
 
-// copy clones whatever is at a place to a new name.
+// testHookListed lets a test change the source between the listing of a path and its copy.
+var testHookListed atomic.Pointer[func(path string)]
+
+// copy clones whatever is at a place to a new name. If the inode has left by then, it clones the one that has taken the place.
 func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name string) error {
 	defer c.Done.Add(1)
-	inode, err := c.open(ctx, c.source, from, 0)
-	switch {
-	case err != nil:
-	case inode.IsDir():
-		if err = c.copyFolder(ctx, from, inode, dir, name); !c.guarded {
-			err = cmp.Or(c.checkStayed(ctx, from), err)
-		}
-	case inode.Nlink > 1:
-		err = c.copyOrLink(ctx, inode, dir, name)
-	default:
-		_, err = c.copyFile(ctx, inode, dir, name)
+	if hook := testHookListed.Load(); hook != nil {
+		(*hook)(from.path)
 	}
-	if err == nil {
-		c.noteCopied(from.Ino, dir, name)
-	} else if c.snapshot == 0 && from.dir != nil && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
-		if now, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) || again == nil && now.Nlink == 0 {
-			err = c.copySuccessor(ctx, from, dir, name)
+	for try := 1; ; try++ {
+		copied, err := c.copyListed(ctx, from, dir, name)
+		if err == nil {
+			c.noteCopied(from.Ino, copied, dir, name)
+		}
+		isDir := from.Type == syscall.S_IFDIR
+		switch {
+		case !errors.Is(err, errUnsound):
+			return from.fail("clone", err)
+		case try >= mostFileTries, isDir && try >= mostFolderTries:
+			return errRestless(from.path)
+		}
+		if from, err = c.successor(ctx, from, c.checksPlaces() && (isDir || try > 1)); err != nil || from.Ino == 0 {
+			return from.fail("clone", err)
 		}
 	}
-	return from.fail("clone", err)
 }
 
-// copySuccessor takes an entry that has been removed since it was listed, and clones whatever has that name now.
-func (c *cloning) copySuccessor(ctx context.Context, gone place, dir ident.Ino, name string) error {
-	found, err := c.source.Lookup(ctx, gone.dir.Ino, gone.Name)
-	if err != nil || found.Ino == 0 || found.Ino == gone.Ino {
-		return unlessGone(err)
+// copyListed clones the inode that was listed at a place, or fails with errUnsound.
+func (c *cloning) copyListed(ctx context.Context, from place, dir ident.Ino, name string) (copied state, _ error) {
+	inode, err := c.open(ctx, c.source, from, 0)
+	if err == nil && c.checksPlaces() {
+		copied, err = c.copyChecked(ctx, from, inode, dir, name)
+	} else if err == nil {
+		if copied, err = c.copyInode(ctx, from, inode, dir, name); inode.IsDir() && !c.guarded {
+			err = cmp.Or(c.checkStayed(ctx, from), err)
+		}
 	}
-	gone.Entry, gone.Inode = found.Entry, nil
-	c.Done.Add(-1)
-	return c.copy(ctx, gone, dir, name)
+	if c.snapshot == 0 && from.dir != nil && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
+		if now, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) || again == nil && now.Nlink == 0 {
+			err = errUnsound
+		}
+	}
+	return copied, err
+}
+
+func (c *cloning) copyInode(ctx context.Context, from place, inode *fsop.Inode, dir ident.Ino, name string) (state, error) {
+	switch {
+	case inode.IsDir():
+		return c.copyFolder(ctx, from, inode, dir, name)
+	case inode.Nlink > 1:
+		return c.copyOrLink(ctx, inode, dir, name)
+	}
+	_, copied, err := c.copyFile(ctx, inode, dir, name)
+	return copied, err
 }
 
 // checkStayed fails if a live folder has left its place, since it may have been taken apart while it was cloned.
@@ -157,22 +185,22 @@ func errLeft(path string) error {
 	return fmt.Errorf("%q was moved or removed meanwhile, so nothing was cloned: try again, or clone from a snapshot", path)
 }
 
-func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, dir ident.Ino, name string) error {
+func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, dir ident.Ino, name string) (state, error) {
 	if !c.user.May(&from.Attr, unix.R_OK|unix.X_OK) {
-		return syscall.EACCES
+		return 0, syscall.EACCES
 	}
 	// On its source's shard, most of its files each take one record.
 	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFDIR | 0o700, Beside: from.Ino})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	f := &folder{path: at.path, from: from.Attr, made: made, in: from.Parent, name: name}
+	f := &folder{path: at.path, from: from.Attr, made: made, in: from.Parent, name: name, copied: stateOf(&from.Attr)}
 	if at.dir != nil {
 		f.in = at.dir.Ino
 	}
 	c.addFolder(f, dir)
 	if err := c.askWhetherMade(ctx, f); err != nil {
-		return err
+		return 0, err
 	}
 	err = c.each(ctx, c.source, f.path, &f.from, func(ctx context.Context, at place) error {
 		if fsop.IsPrivateName(at.Name) { // That may be this job's own work.
@@ -181,36 +209,52 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, di
 		return c.copy(ctx, at, made.Ino, at.Name)
 	})
 	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
-		return nil // It has been purged, which the later check of its place will find.
+		err = nil // It has been purged, which the later check of its place will find.
 	}
-	return err
+	return f.copied, err
 }
 
-func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (err error) {
-	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{made: make(chan struct{})})
+func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (copied state, err error) {
+	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{from: &from.Attr, made: make(chan struct{})})
 	first := known.(*firstLink)
 	if !seen {
 		defer close(first.made)
-		first.ino, err = c.copyFile(ctx, from, dir, name)
+		first.ino, first.copied, err = c.copyFile(ctx, from, dir, name)
+		return first.copied, err
 	} else if <-first.made; first.ino == 0 {
-		_, err = c.copyFile(ctx, from, dir, name)
-	} else if _, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino}); c.walked && unlessGone(err) == nil && err != nil {
-		c.links.CompareAndDelete(from.Ino, first) // The first copy has been dropped.
-		return c.copyOrLink(ctx, from, dir, name)
+		_, copied, err = c.copyFile(ctx, from, dir, name)
+		return copied, err
 	}
-	return err
+	outdated := false // The first copy may be older than this name.
+	if c.checksPlaces() && first.copied != stateOf(&from.Attr) && first.from.Version < from.Version {
+		if _, outdated, err = c.hasMoved(ctx, first.from); err != nil {
+			return 0, err
+		}
+	}
+	if !outdated {
+		if _, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino}); err == nil || !c.catchesUp() || unlessGone(err) != nil {
+			return first.copied, err
+		}
+	}
+	c.links.CompareAndDelete(from.Ino, first) // The first copy is outdated, or has been dropped.
+	return c.copyOrLink(ctx, from, dir, name)
 }
 
-func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, error) {
+func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, state, error) {
 	if from.Type() == syscall.S_IFREG {
-		made, err := c.client.Clone(ctx, c.user, fsop.Clone{Snapshot: c.snapshot, From: from.Ino, Dir: dir, Name: name})
-		return made.Ino, err
+		made, version, err := c.client.CloneVersion(ctx, c.user, fsop.Clone{Snapshot: c.snapshot, From: from.Ino, Dir: dir, Name: name})
+		due, cloned := made, from.Attr
+		if c.user.Copies(&from.Attr, &due, nil); stateOf(&due) != stateOf(&made) { // Its rights have changed.
+			cloned = made
+		}
+		cloned.DataVersion = version
+		return made.Ino, stateOf(&cloned), err
 	}
 	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: from.Type() | 0o600, Rdev: from.Rdev, Target: from.Target})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return made.Ino, c.copyAttrs(ctx, &from.Attr, made)
+	return made.Ino, stateOf(&from.Attr), c.copyAttrs(ctx, &from.Attr, made)
 }
 
 func (c *cloning) copyAttrs(ctx context.Context, from *fsop.Attr, to fsop.Attr) error {

@@ -12,3 +12,9 @@ func (j *Job) CloneLate(ctx context.Context, from, name string, meanwhile func()
 	meanwhile()
 	return c.copy(ctx, listed, j.client.Facts().Root, name)
 }
+
+// BeforeCopying has all jobs call a function between the listing and the copy of each path, until the result is called.
+func BeforeCopying(hook func(path string)) (restore func()) {
+	testHookListed.Store(&hook)
+	return func() { testHookListed.Store(nil) }
+}

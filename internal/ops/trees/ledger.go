@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -22,10 +23,40 @@ type folder struct {
 	since      ident.Pos // All that had arrived by this version is known.
 	// fromBirth is set if it was made after the walk began, and all that has ever arrived in it is known.
 	fromBirth bool
-	// left says that it is no longer in the source, and dropped that the copy has been removed.
+	// left says that its copy cannot be kept, and dropped that the copy has been removed.
 	left, dropped bool
+	// handedOver says that its owner or its ACL has changed since it was listed.
+	handedOver bool
 	// has gives the inode of the source that was copied for each name, by nameHash. ledger.mu guards it.
 	has map[uint64]ident.Ino
+	// copied sums up the folder and all that has been copied below it. ledger.mu guards it while it is listed.
+	copied state
+	// amended says that the catch-up has found something below it since its place was last checked.
+	amended atomic.Bool
+}
+
+func (f *folder) amend() {
+	for ; f != nil; f = f.parent {
+		f.amended.Store(true)
+	}
+}
+
+// state is a hash of an inode's contents and rights. A rename leaves it alone.
+type state uint64
+
+func stateOf(a *fsop.Attr) state {
+	return state(maphash.Comparable(nameSeed, fsop.Attr{Ino: a.Ino, DataVersion: a.DataVersion, Mode: a.Mode, UID: a.UID, GID: a.GID, ACL: a.ACL}))
+}
+
+// sighting is the state in which an inode was found when its copy could not be kept, and the first round in which it was so.
+type sighting struct {
+	state state
+	round int
+}
+
+type copyName struct {
+	dir  ident.Ino
+	name string
 }
 
 var nameSeed = maphash.MakeSeed()
@@ -49,13 +80,20 @@ type ledger struct {
 	mu       sync.Mutex
 	met      []*folder             // A parent comes before its children.
 	copies   map[ident.Ino]*folder // Its keys are the copies' inodes.
+	named    map[copyName]*folder
 	arrivals map[ident.Ino][]arrival
+	seen     map[ident.Ino]sighting
 	// made has the folders that are known to have been made since the walk began.
 	made map[ident.Ino]bool
 	// walked is set once the first walk is over.
 	walked bool
 	// unsettled says that the present round is not enough.
 	unsettled atomic.Bool
+	// round counts the rounds that have begun.
+	round int
+	// Once onlyOwed is set, the clone has all that it must, apart from what is in owed. missed says that this round has missed one of those.
+	owed             map[ident.Ino]bool
+	onlyOwed, missed bool
 	// condemned is the mark that the top had at the start. Its job was over by then.
 	condemned treejob.Ref
 }
@@ -65,18 +103,67 @@ func (l *ledger) addFolder(f *folder, in ident.Ino) {
 	defer l.mu.Unlock()
 	if l.copies == nil {
 		l.copies, l.arrivals, l.made = map[ident.Ino]*folder{}, map[ident.Ino][]arrival{}, map[ident.Ino]bool{}
+		l.named, l.seen, l.owed = map[copyName]*folder{}, map[ident.Ino]sighting{}, map[ident.Ino]bool{}
 	}
 	if f.parent, f.since, f.has = l.copies[in], f.from.DataVersion, map[uint64]ident.Ino{}; l.walked {
 		f.since, f.fromBirth = f.from.Ino.Born(), true
 	}
-	l.met, l.copies[f.made.Ino] = append(l.met, f), f
+	l.met, l.copies[f.made.Ino], l.named[copyName{in, f.name}] = append(l.met, f), f, f
 }
 
-func (l *ledger) noteCopied(from ident.Ino, in ident.Ino, name string) {
+// child returns the folder whose copy has a name, or nil.
+func (l *ledger) child(in ident.Ino, name string) *folder {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.named[copyName{in, name}]
+}
+
+func (l *ledger) noteDropped(in ident.Ino, name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if f := l.named[copyName{in, name}]; f != nil {
+		f.dropped = true
+		delete(l.named, copyName{in, name})
+	}
+	if f := l.copies[in]; f != nil {
+		delete(f.has, nameHash(name))
+	}
+}
+
+// wasSeenAs reports whether an inode has been in its present state since before it had the name that is being copied, and
+// otherwise remembers that state. What a round learns has happened since the round before it began.
+func (l *ledger) wasSeenAs(ino ident.Ino, now state, inPlace bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first, seen := l.seen[ino]
+	if seen = seen && first.state == now; !seen && l.seen != nil {
+		l.seen[ino] = sighting{now, l.round}
+	}
+	return seen && (inPlace || l.round >= first.round+2)
+}
+
+// beginsRound reports whether all folders must be asked again. No visit may be running.
+func (l *ledger) beginsRound(lastIsOver bool) bool {
+	switch {
+	case l.unsettled.Swap(false):
+		l.onlyOwed = false
+	case lastIsOver && l.missed:
+		for ino := range l.arrivals { // Its copy may be in a new folder, whose drop unsettles nothing.
+			l.owed[ino] = l.owed[ino] || !l.onlyOwed
+		}
+		l.onlyOwed = true
+	default:
+		return false
+	}
+	l.round, l.missed = l.round+1, false
+	return true
+}
+
+func (l *ledger) noteCopied(from ident.Ino, copied state, in ident.Ino, name string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if f := l.copies[in]; f != nil {
-		f.has[nameHash(name)] = from
+		f.has[nameHash(name)], f.copied = from, f.copied+copied
 	}
 }
 
@@ -94,13 +181,27 @@ func (l *ledger) noteArrived(in *folder, entries []fsop.DirEntry, made []ident.I
 	}
 }
 
-// forget gives up an inode that has no place. If it lives, it may arrive again. If it was a folder, others may have passed through it.
-func (l *ledger) forget(at arrival, inode *fsop.Attr) {
+// miss gives up the known arrivals of an inode that has moved on. A folder must be among those met, since others may be in it.
+func (l *ledger) miss(entry fsop.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if delete(l.arrivals, inode.Ino); inode.Nlink > 0 {
+	if delete(l.arrivals, entry.Ino); entry.Type != syscall.S_IFDIR && (!l.onlyOwed || l.owed[entry.Ino]) {
+		l.owed[entry.Ino], l.missed = true, true
+	}
+}
+
+// forget gives up an inode that has no place. If it lives, it may arrive again. If it is a folder, others may have passed through it.
+func (l *ledger) forget(at arrival, inode *fsop.Attr) {
+	if inode.Nlink > 0 {
+		l.miss(at.Entry)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch delete(l.arrivals, inode.Ino); {
+	case !inode.IsDir():
+	case inode.Nlink > 0 && !l.made[inode.Ino]:
 		l.unsettled.Store(true)
-	} else if inode.IsDir() {
+	default:
 		l.met = append(l.met, &folder{path: at.in.path, from: *inode, parent: at.in, since: inode.Ino.Born(), fromBirth: true, dropped: true})
 	}
 }

@@ -50,4 +50,6 @@ type ArrivalsReply struct {
 	Condemned Ref
 	// SalvagedAt is the position of its shard's last salvage, or zero.
 	SalvagedAt ident.Pos
+	// Named is the last record that added, moved or removed one of its own names, or zero. One may ask that of a file too.
+	Named ident.Pos
 }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ArrivalsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -51,6 +51,11 @@ func (z *ArrivalsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.SalvagedAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SalvagedAt")
+		return
+	}
+	o, err = z.Named.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Named")
 		return
 	}
 	return
@@ -173,6 +178,14 @@ func (z *ArrivalsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Named.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Named")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -195,7 +208,7 @@ func (z *ArrivalsReply) Msgsize() (s int) {
 	for za0002 := range z.Made {
 		s += z.Made[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + 1 + z.Condemned.Dir.Msgsize() + msgp.Uint64Size + z.SalvagedAt.Msgsize()
+	s += msgp.BoolSize + 1 + z.Condemned.Dir.Msgsize() + msgp.Uint64Size + z.SalvagedAt.Msgsize() + z.Named.Msgsize()
 	return
 }
 

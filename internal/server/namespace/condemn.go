@@ -34,10 +34,10 @@ func (t *Txn) Condemn(r *treejob.CondemnRequest) error {
 	return nil
 }
 
-// Condemned returns a folder's attributes, and the job that has condemned it, if any.
-func (v View) Condemned(folder ident.Ino) (fsop.Attr, treejob.Ref, error) {
-	node, err := v.inode(fsop.AttrKey(folder))
-	return node.Attr, node.Condemned, err
+// Standing returns what treejob.Arrivals says of the inode itself.
+func (v View) Standing(ino ident.Ino) (*treejob.ArrivalsReply, error) {
+	node, err := v.inode(fsop.AttrKey(ino))
+	return &treejob.ArrivalsReply{Attr: node.Attr, Condemned: node.Condemned, SalvagedAt: v.SalvagedAt, Named: node.Named}, err
 }
 
 // checkReprieved fails with EBUSY if a running job has condemned a folder, and returns the job if that is over.

@@ -47,15 +47,13 @@ func (a *arrivals) note(pos ident.Pos, t *namespace.Txn) {
 
 // tellArrivals answers treejob.Arrivals.
 func (o foreman) tellArrivals(ctx context.Context, req *treejob.ArrivalsRequest) (reply *treejob.ArrivalsReply, _ error) {
-	err := o.commits.View(ctx, func(v commit.View) error {
-		attr, condemned, err := v.Condemned(req.Folder)
-		reply = &treejob.ArrivalsReply{Attr: attr, Condemned: condemned, SalvagedAt: v.SalvagedAt}
-		if err != nil || attr.DataVersion <= req.Since {
+	err := o.commits.View(ctx, func(v commit.View) (err error) {
+		if reply, err = v.Standing(req.Folder); err != nil || reply.Attr.DataVersion <= req.Since {
 			return err
 		}
 		reply.Forgotten = o.treeJobs.arrivals.from == 0 || req.Since+1 < o.treeJobs.arrivals.from
 		for _, a := range o.treeJobs.arrivals.latest {
-			if a.Dir == req.Folder && req.Since < a.pos && a.pos <= attr.DataVersion {
+			if a.Dir == req.Folder && req.Since < a.pos && a.pos <= reply.Attr.DataVersion {
 				reply.Entries = append(reply.Entries, fsop.DirEntry{Name: a.Name, Entry: a.Entry})
 				if a.made {
 					reply.Made = append(reply.Made, a.Ino)

@@ -1,0 +1,17 @@
+# D21: a clone has what a name never had
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** 1. A publisher exchanged `next` with `cur`, and emptied the old folder. The clone succeeded, and its `cur` lacked 300 to 550 of 6,000 files.
+2. A job exchanged two files and truncated the spare. Of 1,500 files that were whole at every instant, 59 to 118 were empty in the clone.
+3. A folder got mode 0700, and a secret was then saved over a file in it, or in a subfolder. Strangers could read that in the clone.
+
+**Cause.** An inode was copied long after its name was listed, and nothing checked that it still had the name. The fix of [D18](D18-a-clone-lacks-a-republished-folder.md) covered only a folder that had left the source, and followed a folder's rights only if its own entries had changed.
+
+**Fix.** A copy is kept only if its inode has stayed or has not changed, and a folder's rights are checked after all below it is copied. The folders above the source must stay too. [The design](../jobs-beside-renames.md#what-a-name-may-hold) has the rest.
+It needs level 5. A job that begins again after a failover, or has waited for its turn, watches the folders above its source only from then on.
+
+**Cost.** From the code: one more read for each folder, for each file that has changed since its listing, and for each entry that is on another shard than its folder. Each folder above the source takes two.
+A folder that is renamed while it is being copied is copied twice. The rename of a folder above the source, or a new owner or ACL of the source, now fails the clone.
+
+**Test.** `trees.TestANameInACloneHasOnlyWhatItHasHad` and `trees.TestACloneEndsBesideStreamsOfWork`.
