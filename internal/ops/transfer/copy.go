@@ -111,9 +111,16 @@ func (j *Job) copy(ctx context.Context, e *entry, mayStay func() bool) (ok bool)
 		return err
 	})
 	if err != nil {
-		j.fail(ctx, e.from, err)
+		j.failToCopy(ctx, e.from, err)
 	}
 	return err == nil
+}
+
+// failToCopy also spares any copy of the original under an earlier path.
+func (j *Job) failToCopy(ctx context.Context, original *node, err error) {
+	if j.fail(ctx, original, err); j.Delete {
+		j.deletions.noteUncopied(original)
+	}
 }
 
 // keep brings the attributes of a file that seems copied up to date, or fails with errDiffers.

@@ -22,12 +22,23 @@ var (
 	errHasMoved = errors.New("it is not deleted, since its original may have moved meanwhile to where it has no copy yet")
 )
 
+// deletionsAtOnce is how many names are deleted on the strength of one look at their folder's path.
+const deletionsAtOnce = 256
+
 // deletions wait for the end of the walk, when it can be told whether their originals have only moved.
 type deletions struct {
 	mu      sync.Mutex
 	waiting []deletion
 	// blocked has the paths of the blocked entries.
 	blocked map[string]bool
+	// uncopied has the originals whose copies have failed.
+	uncopied []*node
+}
+
+func (d *deletions) noteUncopied(original *node) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.uncopied = append(d.uncopied, original)
 }
 
 // deletion holds its folder unfinished.
@@ -80,42 +91,65 @@ func (j *Job) startDeletions(ctx context.Context) bool {
 	if j.deletions.waiting = nil; len(waiting) == 0 || ctx.Err() != nil {
 		return false
 	}
-	var uncopied []*node
-	if j.Shares > 1 && !j.DryRun && !waiting[0].folder.everyShare {
-		uncopied = j.copyMoved(ctx, waiting)
+	if !j.DryRun && !waiting[0].folder.everyShare {
+		if j.Shares > 1 {
+			j.copyMoved(ctx, waiting)
+		}
+		j.finishLinks(ctx)
 	}
 	late := j.findLatecomers(ctx)
-	for _, n := range uncopied {
+	for _, n := range j.deletions.uncopied {
 		late.add(n)
 	}
 	for _, d := range waiting {
 		j.descend(d.folder.walk, func() {
 			defer j.release(ctx, d.folder)
-			j.deleteDoomed(ctx, d, late)
+			for doomed := range slices.Chunk(d.doomed, deletionsAtOnce) {
+				j.deleteDoomed(ctx, d.folder, doomed, late)
+			}
 			j.copyEntries(ctx, d.folder, slices.DeleteFunc(d.blocked, func(e *entry) bool { return e.old != nil }))
 		})
 	}
 	return true
 }
 
-// deleteDoomed first asks the source again. It clears the old node of each entry that it has deleted.
-func (j *Job) deleteDoomed(ctx context.Context, d deletion, late *latecomers) {
+// deleteDoomed first asks the source again, and goes by paths on both sides. It clears the old node of each entry that it has deleted.
+func (j *Job) deleteDoomed(ctx context.Context, f *folder, doomed []*entry, late *latecomers) {
+	originals, err := j.askAgain(ctx, f.from, namesOf(doomed))
+	dir, lost := refind(ctx, j.target, f.to)
+	if dir == nil {
+		err = cmp.Or(err, lost, errors.New("the copy of its folder has been moved"))
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for i, now := range lookUp(ctx, j.source, d.folder.from, namesOf(d.doomed)) {
-		switch e := d.doomed[i]; {
+	for i, e := range doomed {
+		switch now := originals[i]; {
+		case err != nil:
+			j.fail(ctx, e.old, fmt.Errorf("it is not deleted: %w", err))
 		case now.err != nil:
 			j.fail(ctx, e.old, fmt.Errorf("it is not deleted, since the source cannot be asked for it: %w", now.err))
 		case now.found != nil && (e.from == nil || e.from.Type() != now.found.Type()):
 			j.fail(ctx, e.old, errBack)
 		default:
 			j.offer(&tasks, func() {
-				if j.delete(ctx, d.folder, e.old, e.only(), late) {
+				old := *e.old
+				if old.parent = dir; j.delete(ctx, f, &old, e.only(), late) {
 					e.old = nil
 				}
 			})
 		}
 	}
+}
+
+// askAgain looks names up in the source's folder that is at a path now. Its answers hold only if there is no error.
+func (j *Job) askAgain(ctx context.Context, dir *node, names []string) ([]*sought, error) {
+	before, err1 := refind(ctx, j.source, dir)
+	answers := lookUp(ctx, j.source, cmp.Or(before, dir), names)
+	after, err2 := refind(ctx, j.source, dir)
+	if err1 == nil && after != nil && (before == nil || after.id() != before.id()) {
+		err2 = errors.New("the source has changed there meanwhile")
+	}
+	return answers, cmp.Or(err1, err2)
 }
 
 // offer gives a task to a worker that is idle, or else runs it. A worker may call it too.
@@ -188,7 +222,15 @@ func (j *Job) empty(ctx context.Context, dir *node, only *Selection, late *latec
 	var tasks sync.WaitGroup
 	var stays atomic.Bool
 	f, has := &folder{to: dir}, map[string]bool{}
-	for _, old := range entries {
+	for i, old := range entries {
+		if i%deletionsAtOnce == 0 {
+			if now, err := refind(ctx, j.target, dir); now == nil || now.id() != dir.id() { // It is no longer part of the copy.
+				if tasks.Wait(); err != nil {
+					j.fail(ctx, dir, fmt.Errorf("it cannot be deleted: %w", err))
+				}
+				return err == nil
+			}
+		}
 		if has[old.name] = true; only.reaches(old.name) && !j.excluded.match(old.name) {
 			j.offer(&tasks, func() {
 				if !j.delete(ctx, f, old, only.at(old.name), late) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
@@ -53,6 +54,78 @@ func TestWhatMovesBehindTheWalkKeepsItsCopy(t *testing.T) {
 	defer transfer.RuleLookAgain.Omit()()
 	if files, _ := changeMidway(t, "", "mv wip/shot final"); files != "" {
 		t.Error("nothing is lost without the rule")
+	}
+}
+
+func TestAFolderThatLeavesTheTargetIsNotEmptied(t *testing.T) {
+	for _, gone := range []string{"wip", "wip/shot", "wip/shot/frame"} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("mkdir -p wip/shot; echo frame > wip/shot/frame")
+			s.in(plain)
+			s.sh("touch new; rm -r " + gone)
+			o, listings := newOutcome(transfer.Options{Delete: true}), 0
+			o.GiveSource(transfer.Quirks{Before: func(call, path string) error {
+				if call == "list" && path == "." {
+					if listings++; listings == 3 { // That is the look after the walk.
+						s.must(s.worker.Rename("show/wip", "rescued"))
+					}
+				}
+				return nil
+			}})
+			s.must(o.Import(s.ctx, s.mover, s.user, s.local("old"), "/show"))
+			_, err := s.worker.Stat("rescued/shot/frame")
+			s.must(err)
+		})
+	}
+}
+
+func TestAFolderThatIsRepublishedIsNotTakenForEmpty(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("mkdir tex; echo a > tex/a; cp -a tex next")
+			s.in(plain)
+			if s.must(s.worker.Rename("show/next", "next")); copied {
+				s.out(plain)
+			}
+			o := newOutcome(transfer.Options{Delete: copied})
+			republish := sync.OnceFunc(func() {
+				s.must(s.worker.Rename("show/tex", "last"), s.worker.Rename("next", "show/tex"), s.worker.Remove("last/a"))
+			})
+			o.GiveSource(transfer.Quirks{Before: func(call, path string) error {
+				if call == "list" && path == "tex" {
+					republish()
+				}
+				return nil
+			}})
+			if s.must(o.Export(s.ctx, s.mover, s.user, "/show", s.local("out"))); o.failed["tex"] == nil {
+				s.Errorf("the failures are %q", o.failed)
+			}
+			if copied {
+				s.sh("test -e ../out/tex/a")
+			}
+		})
+	}
+}
+
+func TestWhatHasMovedAndCannotBeReadKeepsItsCopy(t *testing.T) {
+	for _, c := range []struct{ before, call, path string }{
+		{"true", "open", "final/frame"}, {"ln wip/frame ..", "open", "final/frame"}, {"true", "describe", "final/frame"}, {"true", "list", "final"},
+	} {
+		s := localStudio(t)
+		s.sh("mkdir wip; echo frame > wip/frame; " + c.before)
+		s.copyLocally(plain)
+		s.sh("mv wip final")
+		o := newOutcome(transfer.Options{Delete: true})
+		o.GiveSource(transfer.Quirks{Before: func(call, path string) error {
+			if call == c.call && path == c.path {
+				return syscall.EIO
+			}
+			return nil
+		}})
+		s.must(o.CopyLocally(s.ctx, s.local("old"), s.local("out")))
+		if _, err := os.Stat(s.local("out/wip/frame")); err != nil {
+			t.Errorf("after %q: %v", c, err)
+		}
 	}
 }
 

@@ -108,14 +108,13 @@ func (j *Job) findLatecomers(ctx context.Context) *latecomers {
 		entries, err := j.listSource(ctx, f)
 		_, unchanged := slices.BinarySearch(j.listings.digests, digestOf(f.from, entries, err))
 		entries = slices.DeleteFunc(entries, func(e *entry) bool { return j.excluded.match(e.name) || e.from == nil && e.err == nil })
-		if !unchanged {
-			j.checkSeen(ctx, late, f.from, err)
+		if j.checkSeen(ctx, late, f.from, err); !unchanged {
 			f.to = j.findCopy(ctx, f.from)
 		}
 		together(entries, func(e *entry) {
 			if e.from != nil && (e.from.Type() == 0 || !unchanged && !e.from.IsDir()) {
 				e.err = reading(j.source.describe(ctx, e.from))
-			} else if unchanged {
+			} else if unchanged && e.err == nil {
 				return
 			}
 			if j.checkSeen(ctx, late, &node{parent: f.from, name: e.name}, e.err) && !unchanged {

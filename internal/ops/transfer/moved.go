@@ -19,8 +19,8 @@ type moveSearch struct {
 }
 
 // copyMoved comes before a share deletes. A file may have moved into a folder of another share, which may have run already or may
-// never run, so this share copies it there. It returns the originals that have no copy all the same.
-func (j *Job) copyMoved(ctx context.Context, waiting []deletion) (uncopied []*node) {
+// never run, so this share copies it there.
+func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
 	s := &moveSearch{job: j, doomed: map[look]bool{}}
 	for _, d := range waiting {
 		for _, e := range d.doomed {
@@ -31,7 +31,7 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) (uncopied []*no
 		s.search(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: j.Only})
 	}
 	if s.tasks.Wait(); len(s.found) == 0 {
-		return nil
+		return
 	}
 	moved := new(Selection)
 	for _, n := range s.found {
@@ -41,10 +41,9 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) (uncopied []*no
 	j.finishLinks(ctx)
 	for _, n := range s.found {
 		if old := j.findCopy(ctx, n); old == nil {
-			uncopied = append(uncopied, n)
+			j.deletions.noteUncopied(n)
 		}
 	}
-	return uncopied
 }
 
 func (s *moveSearch) noteDoomed(ctx context.Context, old *node) {

@@ -182,24 +182,25 @@ func TestFilesThatChangeOrVanishAreNamedAndStopNothingElse(t *testing.T) {
 }
 
 func TestNothingIsDeletedBelowAFolderThatWasNotWhollyListed(t *testing.T) {
-	left := func() string {
+	left := func(failing ...string) string {
 		s := studio{T: t, dir: t.TempDir()}
 		s.must(os.Mkdir(s.local("old"), 0o755))
 		s.sh("mkdir -p cut/below whole; touch cut/unseen; cp -a . ../out; touch cut/below/new; cd ../out; touch cut/below/extra whole/extra whole/kept.tmp")
 		o := newOutcome(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}})
 		o.GiveSource(transfer.Quirks{CutShort: "cut"})
-		s.wantFailures(o, o.CopyLocally(t.Context(), s.local("old"), s.local("out")), []string{"cut"})
+		s.wantFailures(o, o.CopyLocally(t.Context(), s.local("old"), s.local("out")), failing)
 		if err := newOutcome(o.Options).CopyLocally(t.Context(), t.TempDir(), s.local("out")); err == nil {
 			t.Error("an empty source may delete everything")
 		}
 		return s.sh("cd ../out; find . -type f | sort | xargs")
 	}
-	const want = "./cut/below/extra ./cut/below/new ./cut/unseen ./whole/kept.tmp\n"
-	if got := left(); got != want {
+	const want = "./cut/below/extra ./cut/below/new ./cut/unseen ./whole/extra ./whole/kept.tmp\n"
+	if got := left("cut", "whole/extra"); got != want {
 		t.Errorf("the copy has %s", got)
 	}
 	defer transfer.RuleDeleteOnlyListed.Omit()()
-	if left() == want {
+	defer transfer.RuleLookAgain.Omit()()
+	if strings.Contains(left("cut"), "unseen") {
 		t.Error("nothing is lost without the rule")
 	}
 }

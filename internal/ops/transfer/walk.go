@@ -98,7 +98,7 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 	var unknown []string
 	for _, e := range entries {
 		if e.err != nil {
-			j.fail(ctx, &node{parent: f.from, name: e.name}, e.err)
+			j.failToCopy(ctx, cmp.Or(e.from, &node{parent: f.from, name: e.name}), e.err)
 			continue
 		}
 		leadsOn := e.from == nil || j.checkLeadsOn(ctx, e)
@@ -198,6 +198,9 @@ func (f *folder) joinClump(entries int) bool {
 func (j *Job) release(ctx context.Context, f *folder) {
 	for ; f != nil && f.unfinished.Add(-1) == 0; f = f.parent {
 		if f.entered && ctx.Err() == nil {
+			if err := j.checkNotReplaced(ctx, f.from); err != nil {
+				j.fail(ctx, f.from, err)
+			}
 			if err := j.finish(ctx, f); err != nil {
 				j.fail(ctx, f.from, fmt.Errorf("its copy cannot be given its attributes: %w", err))
 			}
