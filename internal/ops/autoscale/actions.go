@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -18,31 +17,48 @@ const (
 	claimTimeout = 25 * time.Second
 )
 
-// action is a start, or a drain with its stop, that is under way. No other action may concern its numbers.
+// action is a start, or a drain with its stop, that is under way. No other action may concern its number.
 type action struct {
-	numbers []int
-	done    chan struct{}
+	number int
+	done   chan struct{}
 	// record takes its outcome into the Machines. It is set before done is closed.
 	record func() error
 }
 
-// begin runs an action at once, since the status that has led to it grows old. work must change nothing in m.
-func (m *Machines) begin(ctx context.Context, numbers []int, work func(context.Context, []int) (record func() error)) {
+// begin starts an action for each number at once, since the status that has led to them grows old. They share only the first
+// step, so one slow script holds up no other machine. Neither step may change anything in m.
+func (m *Machines) begin(ctx context.Context, numbers []int, together func(context.Context, []int) (failed func() error),
+	each func(context.Context, int) (record func() error),
+) {
 	if numbers = slices.DeleteFunc(numbers, m.isBusy); len(numbers) == 0 {
 		return
 	}
-	a := &action{numbers: numbers, done: make(chan struct{})}
-	m.actions = append(m.actions, a)
+	var batch []*action
+	for _, number := range numbers {
+		batch = append(batch, &action{number: number, done: make(chan struct{}), record: func() error { return nil }})
+	}
+	m.actions = append(m.actions, batch...)
 	go func() {
-		defer close(a.done)
-		ctx, cancel := context.WithTimeout(ctx, ResizeTimeout)
-		defer cancel()
-		a.record = work(ctx, numbers)
+		limited, cancel := context.WithTimeout(ctx, ResizeTimeout)
+		failed := together(limited, numbers)
+		if cancel(); failed != nil {
+			batch[0].record = failed
+		}
+		for _, a := range batch {
+			if failed != nil {
+				close(a.done)
+				continue
+			}
+			go func() {
+				defer close(a.done)
+				a.record = each(ctx, a.number)
+			}()
+		}
 	}()
 }
 
 func (m *Machines) isBusy(number int) bool {
-	return slices.ContainsFunc(m.actions, func(a *action) bool { return slices.Contains(a.numbers, number) })
+	return slices.ContainsFunc(m.actions, func(a *action) bool { return a.number == number })
 }
 
 // collect records the actions that end soon. It ends a round, so that the next status is newer than any recorded outcome.
@@ -72,29 +88,31 @@ func (m *Machines) Wait() {
 	}
 }
 
-func (m *Machines) start(ctx context.Context, numbers []int) func() error {
+func (m *Machines) announce(ctx context.Context, numbers []int) (failed func() error) {
 	if m.Expect != nil {
 		if err := m.Expect(ctx, m.names(numbers)...); err != nil {
 			return func() error { return fmt.Errorf("announcing the nodes to be started: %w", err) }
 		}
 	}
-	failures := m.runHook(ctx, "start", m.Start, numbers)
+	return nil
+}
+
+func (m *Machines) start(ctx context.Context, number int) func() error {
+	err := m.runHook(ctx, "start", m.Start, number)
 	return func() error {
-		for i, number := range numbers {
-			wait := m.JoinTimeout
-			if failures[i] != nil {
-				wait = failurePause
-			} else if m.Spot(m.name(number)) && !m.unstopped[number] { // It may have found a machine that was about to be taken away.
-				wait, m.joinDue[number] = min(wait, failurePause), cmp.Or(m.joinDue[number], time.Now().Add(wait))
-			}
-			m.startDue[number] = time.Now().Add(wait)
+		wait := m.JoinTimeout
+		if err != nil {
+			wait = failurePause
+		} else if m.Spot(m.name(number)) && !m.unstopped[number] { // It may have found a machine that was about to be taken away.
+			wait, m.joinDue[number] = min(wait, failurePause), cmp.Or(m.joinDue[number], time.Now().Add(wait))
 		}
-		return errors.Join(failures...)
+		m.startDue[number] = time.Now().Add(wait)
+		return err
 	}
 }
 
-// drainAndStop drains even those that have left already, since an operator may have asked them back.
-func (m *Machines) drainAndStop(ctx context.Context, numbers []int) func() error {
+// drain drains even those that have left already, since an operator may have asked them back.
+func (m *Machines) drain(ctx context.Context, numbers []int) (failed func() error) {
 	names := m.names(numbers)
 	again := func(step string, err error) func() error {
 		return func() error {
@@ -108,41 +126,41 @@ func (m *Machines) drainAndStop(ctx context.Context, numbers []int) func() error
 	if err := m.Drain(ctx, names...); err != nil {
 		return again("drain", err)
 	}
-	// This goes on after ctx has ended, since no later run would know of these machines.
-	ctx = context.WithoutCancel(ctx)
-	if err := m.tell(ctx, m.Claim, names); err != nil {
+	// This and the stop go on after ctx has ended, since no later run would know of these machines.
+	if err := m.tell(context.WithoutCancel(ctx), m.Claim, names...); err != nil {
 		return again("announcing the nodes to be stopped", err)
 	}
-	failures := m.runHook(ctx, "stop", m.Stop, numbers)
-	var finished, unfinished []ident.NodeName
-	for i, name := range names {
-		if errors.Is(failures[i], ErrUnfinished) {
-			unfinished = append(unfinished, name)
-			failures[i] = fmt.Errorf("%w; the node is not started until a repeat has finished, or until `shoal node drain --undo %s`", failures[i], name)
-		} else {
-			finished = append(finished, name)
-		}
+	return nil
+}
+
+func (m *Machines) stop(ctx context.Context, number int) func() error {
+	ctx, name := context.WithoutCancel(ctx), m.name(number)
+	failure := m.runHook(ctx, "stop", m.Stop, number)
+	var unreleased error
+	if errors.Is(failure, ErrUnfinished) {
+		failure = fmt.Errorf("%w; the node is not started until a repeat has finished, or until `shoal node drain --undo %s`", failure, name)
+	} else if err := m.tell(ctx, m.Release, name); err != nil {
+		unreleased = fmt.Errorf("announcing that --stop has finished: %w", err)
 	}
-	unreleased := m.tell(ctx, m.Release, finished)
 	return func() error {
-		m.doomed = append(slices.DeleteFunc(m.doomed, func(name ident.NodeName) bool { return slices.Contains(names, name) }), unfinished...)
-		if unreleased != nil {
-			unreleased = again("announcing that --stop has finished", unreleased)()
+		if m.doomed = slices.DeleteFunc(m.doomed, func(n ident.NodeName) bool { return n == name }); errors.Is(failure, ErrUnfinished) {
+			m.doomed = append(m.doomed, name)
 		}
-		for i, number := range numbers {
-			if failures[i] != nil {
-				m.stopDue[number] = time.Now().Add(failurePause)
-			} else if unreleased == nil {
-				delete(m.stopDue, number)
-				delete(m.unstopped, number)
-			}
+		switch {
+		case failure != nil:
+			m.stopDue[number] = time.Now().Add(failurePause)
+		case unreleased != nil:
+			m.stopDue[number] = time.Now()
+		default:
+			delete(m.stopDue, number)
+			delete(m.unstopped, number)
 		}
-		return errors.Join(append(failures, unreleased)...)
+		return errors.Join(failure, unreleased)
 	}
 }
 
-func (m *Machines) tell(ctx context.Context, request func(context.Context, string, ...ident.NodeName) error, names []ident.NodeName) error {
-	if request == nil || len(names) == 0 {
+func (m *Machines) tell(ctx context.Context, request func(context.Context, string, ...ident.NodeName) error, names ...ident.NodeName) error {
+	if request == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
@@ -150,25 +168,16 @@ func (m *Machines) tell(ctx context.Context, request func(context.Context, strin
 	return request(ctx, m.Place, names...)
 }
 
-// runHook runs a hook for all the numbers at once, and returns the error of each.
-func (m *Machines) runHook(ctx context.Context, verb string, hook Hook, numbers []int) []error {
+func (m *Machines) runHook(ctx context.Context, verb string, hook Hook, number int) error {
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
-	failures := make([]error, len(numbers))
-	var hooks sync.WaitGroup
-	for i, number := range numbers {
-		name, zone := m.name(number), m.Zones[number%len(m.Zones)]
-		m.Log.Info("running --"+verb, "node", name, "zone", zone)
-		hooks.Go(func() {
-			err := hook(ctx, name, zone)
-			if err != nil && ctx.Err() != nil && !errors.Is(err, ErrUnfinished) {
-				err = fmt.Errorf("%w: %w", ErrUnfinished, err)
-			}
-			if err != nil {
-				failures[i] = fmt.Errorf("--%s for %s: %w", verb, name, err)
-			}
-		})
+	name, zone := m.name(number), m.Zones[number%len(m.Zones)]
+	m.Log.Info("running --"+verb, "node", name, "zone", zone)
+	err := hook(ctx, name, zone)
+	if err == nil {
+		return nil
+	} else if ctx.Err() != nil && !errors.Is(err, ErrUnfinished) {
+		err = fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
-	hooks.Wait()
-	return failures
+	return fmt.Errorf("--%s for %s: %w", verb, name, err)
 }

@@ -131,9 +131,9 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		return wanted
 	})
 	m.planStarts(nodes, status.Drained, size)
-	m.begin(ctx, dueNow(m.startDue), m.start)
-	m.begin(ctx, dueNow(m.stopDue), m.drainAndStop) // These go apart, so that one slow drain does not keep them running.
-	m.begin(ctx, m.surplus(status, size), m.drainAndStop)
+	m.begin(ctx, dueNow(m.startDue), m.announce, m.start)
+	m.begin(ctx, dueNow(m.stopDue), m.drain, m.stop) // These go apart, so that one slow drain does not keep them running.
+	m.begin(ctx, m.surplus(status, size), m.drain, m.stop)
 	return m.collect()
 }
 

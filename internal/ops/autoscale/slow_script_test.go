@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,6 +126,29 @@ func TestASpotMachineWhoseNodeHasExitedIsStoppedAndStarted(t *testing.T) {
 		for began := time.Now(); len(status.Nodes) == 1; time.Sleep(5 * time.Second) {
 			if err := fleet.Resize(t.Context(), new(*status), 2); err != nil || time.Since(began) > 6*time.Minute || !on && time.Since(began) < 5*time.Minute {
 				t.Fatalf("after %v the node is missing, its machine is on: %v, and a round gives %v", time.Since(began), on, err)
+			}
+		}
+	})
+}
+
+func TestOneHungScriptHoldsUpNoOtherMachineOfItsRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var starts atomic.Int64
+		fleet := &autoscale.Machines{
+			Prefix: "n", Zones: simcluster.Zones, FirstSpot: 1, JoinTimeout: 5 * time.Minute, Patience: time.Second, Log: slog.New(slog.DiscardHandler),
+			Start: func(ctx context.Context, name ident.NodeName, _ ident.Zone) error {
+				if name == "n2" {
+					<-ctx.Done()
+				}
+				starts.Add(1)
+				return nil
+			},
+		}
+		defer fleet.Wait()
+		for began := time.Now(); starts.Load() < 2; time.Sleep(5 * time.Second) {
+			err := fleet.Resize(t.Context(), &admin.Status{Healthy: true, Nodes: []admin.NodeStatus{{Name: "n0", State: "active"}}}, 3)
+			if err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("after %v n1 has not been started again, and a round gives %v", time.Since(began), err)
 			}
 		}
 	})
