@@ -85,6 +85,8 @@ type Config struct {
 	Snapshots Snapshots
 	// Policy is never changed in place, so clones share it.
 	Policy Policy
+	// FinalizeTo is the level that FinalizeAt is for. Release 0.4.0 leaves it zero.
+	FinalizeTo level.Level
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.

@@ -73,8 +73,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 32
-	o = append(o, 0xdc, 0x0, 0x20)
+	// array header, size 33
+	o = append(o, 0xdc, 0x0, 0x21)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -254,6 +254,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Policy")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.FinalizeTo))
 	return
 }
 
@@ -845,6 +846,18 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0023 uint8
+			zb0023, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FinalizeTo")
+				return
+			}
+			z.FinalizeTo = level.Level(zb0023)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -911,7 +924,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0015 := range z.Claims {
 		s += 1 + z.Claims[za0015].Name.Msgsize() + msgp.StringPrefixSize + len(z.Claims[za0015].By)
 	}
-	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize()
+	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize() + msgp.Uint8Size
 	return
 }
 

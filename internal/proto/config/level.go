@@ -51,13 +51,13 @@ func (c *Config) Finalize() (changed bool, _ error) {
 // ScheduleFinalizing has the planner Finalize at a time in Unix seconds, or with zero not at all. Every node must be new
 // already, since the schedule lasts only until an old node joins: that one would drop the field from what it writes.
 func (c *Config) ScheduleFinalizing(at int64) (changed bool, _ error) {
-	if c.Level >= level.Current || c.FinalizeAt == at {
+	if c.Level >= level.Current || c.FinalizeAt == at && (at == 0 || c.FinalizeTo == level.Current) {
 		return false, nil
 	}
 	if err := c.checkAllNew(); err != nil && at != 0 {
 		return false, err
 	}
-	c.FinalizeAt = at
+	c.FinalizeAt, c.FinalizeTo = at, level.Current
 	return true, nil
 }
 

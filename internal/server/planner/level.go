@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
@@ -16,6 +17,9 @@ func (p *plan) followUpgrade(now time.Time) {
 		if n.report != nil && n.report.Knows > n.Knows {
 			n.Knows, p.changed = n.report.Knows, true
 		}
+	}
+	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current { // An earlier release has set it, for its own level.
+		p.FinalizeAt, p.changed = 0, true
 	}
 	if p.FinalizingIsDue(now) {
 		finalized, _ := p.Finalize() // a refusal changes nothing, and the next plan tries again

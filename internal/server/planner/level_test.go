@@ -133,3 +133,12 @@ func TestAnOldJoinCallsOffAScheduledFinalizing(t *testing.T) {
 		t.Errorf("scheduling beside an old node gives %v", err)
 	}
 }
+
+func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	m.c.FinalizeAt = 1
+	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
+		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
+	}
+}
