@@ -158,3 +158,21 @@ func TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed(t *testing.T) {
 		}
 	})
 }
+
+func TestAZoneThatDiesInAnOutageOfTheBucketCountsAsDown(t *testing.T) {
+	onFarm(t, func(f farm) {
+		f.CutBucket(simcluster.AllNodes)
+		f.Kill("zone-b")
+		f.Cut("n3")
+		time.Sleep(10 * time.Second)
+		for name, want := range map[ident.NodeName]string{
+			"n0": `(?s)\nshoal_cluster_nodes_down [1-4]\n.*_under_replicated [1-9]`, "n3": `(?s)\nshoal_cluster_nodes_down 0\n.*_under_replicated 0`,
+		} {
+			e := metrics.New("test")
+			e.WatchNode(f.Joined(name))
+			if _, page := get(e, "/metrics"); !regexp.MustCompile(want).MatchString(page) {
+				f.Errorf("%s has %q", name, regexp.MustCompile(`\nshoal_cluster_\w+ .*`).FindAllString(page, -1))
+			}
+		}
+	})
+}

@@ -72,8 +72,14 @@ func nodeHealth(stats node.Stats, blocks map[ident.Shard]planner.Block) error {
 }
 
 func (s scrape) membership(stats node.Stats, c *config.Config) {
-	down := 0
+	down, own := 0, stats.Member.Report
+	if !stats.Member.Connected { // It hears nobody, so the fault is likely its own.
+		own.Unheard = nil
+	}
 	for _, n := range c.Nodes {
+		if own.Misses(n) {
+			n.State = config.Down
+		}
 		if n.Spot && n.State == config.Down && !n.CutOff { // It is expected to vanish, and nobody should be woken for that.
 			continue
 		}
@@ -88,7 +94,7 @@ func (s scrape) membership(stats node.Stats, c *config.Config) {
 	s.gauge("shoal_cluster_nodes", "Nodes in the configuration.", float64(len(c.Nodes)))
 	s.gauge("shoal_cluster_nodes_down", "Nodes that are down.", float64(down))
 	s.gauge("shoal_cluster_shards", "Shards of the file system.", float64(len(c.Shards)))
-	s.gauge("shoal_cluster_shards_under_replicated", "Shards that lack a copy in one of three zones.", float64(planner.UnderReplicated(c)))
+	s.gauge("shoal_cluster_shards_under_replicated", "Shards that lack a copy in one of three zones.", float64(planner.UnderReplicated(c, &own)))
 	s.gauge("shoal_node_peers_unheard", "Nodes that leave this one's heartbeats unanswered.", float64(len(stats.Member.Report.Unheard)))
 	clients, detoured := stats.Member.Report.Clients, 0.0
 	for _, detour := range clients.Detours {

@@ -131,13 +131,7 @@ func Holdings(c *config.Config) map[ident.Volume]Holding {
 	return holdings
 }
 
-// UnderReplicated is as in Health, but takes the configuration's word for who is alive.
-func UnderReplicated(c *config.Config) int {
-	var view View
-	for _, n := range c.Nodes {
-		if n.State != config.Down {
-			view.Alive = append(view.Alive, &Report{Boot: n.Boot})
-		}
-	}
-	return Assess(c, view).UnderReplicated
+// UnderReplicated is as in Health, by what one node knows of the others.
+func UnderReplicated(c *config.Config, own *Report) int {
+	return Assess(c, ownView(c, own)).UnderReplicated
 }

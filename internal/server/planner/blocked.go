@@ -85,14 +85,22 @@ func Blocks(c *config.Config, view View) map[ident.Shard]Block {
 
 // OwnBlocks is Blocks for the shards of one node, by what that node knows of the others.
 func OwnBlocks(c *config.Config, own *Report) map[ident.Shard]Block {
+	return Blocks(c, ownView(c, own))
+}
+
+func ownView(c *config.Config, own *Report) View {
 	view := View{Alive: []*Report{own}}
 	for _, n := range c.Nodes {
-		unheard := slices.ContainsFunc(own.Unheard, func(s config.Silence) bool { return s.Boot == n.Boot })
-		if n.Boot != own.Boot && n.State != config.Down && !unheard {
+		if n.Boot != own.Boot && !own.Misses(n) {
 			view.Alive = append(view.Alive, &Report{Boot: n.Boot})
 		}
 	}
-	return Blocks(c, view)
+	return view
+}
+
+// Misses reports whether a node is down, or is unheard by this one. No death is recorded while the bucket is away.
+func (r *Report) Misses(n config.Node) bool {
+	return n.State == config.Down || slices.ContainsFunc(r.Unheard, func(s config.Silence) bool { return s.Boot == n.Boot })
 }
 
 // Awaited returns, for each shard that cannot go on without a node which does not answer, those of which one must.
