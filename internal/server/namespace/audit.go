@@ -19,6 +19,8 @@ import (
 type Auditor struct {
 	// Bases lists the chunks in each pack.
 	Bases map[chunk.Object][]Placement
+	// Unflushed has the files whose bytes are only in each record.
+	Unflushed map[ident.Pos][]ident.Ino
 
 	shard    ident.Shard
 	report   *audit.ShardReport
@@ -69,7 +71,7 @@ func NewAuditor(shard ident.Shard, report *audit.ShardReport, watched []ident.Po
 	a := &Auditor{
 		Bases: map[chunk.Object][]Placement{}, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{},
 		unlinked: map[ident.Ino]bool{}, dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{},
-		layers: map[Address]ownLayers{}, shared: newSharingAudit(),
+		layers: map[Address]ownLayers{}, shared: newSharingAudit(), Unflushed: map[ident.Pos][]ident.Ino{},
 	}
 	for _, pos := range watched {
 		a.watched[pos] = nil
@@ -140,7 +142,10 @@ func (a *Auditor) Take(key string, raw []byte) {
 		withValue(a, key, raw, func(key string, p patch) {
 			a.counted.Patches++
 			a.counted.DirtyBytes += p.payloadBytes()
-			a.touch(ident.Pos(number(key, 0)), p.Ino)
+			pos := ident.Pos(number(key, 0))
+			if a.touch(pos, p.Ino); p.payloadBytes() > 0 && !slices.Contains(a.Unflushed[pos], p.Ino) {
+				a.Unflushed[pos] = append(a.Unflushed[pos], p.Ino)
+			}
 			delete(a.dirty, key)
 			a.shared.notePatch(key)
 		})

@@ -154,6 +154,19 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 			addForEach(report, auditor.Touched(record.Pos), what, !wire.Is(err, wire.Corrupt))
 			err = nil
 		}
+		absent, err := o.log.Absent(ctx, slices.Sorted(maps.Keys(auditor.Unflushed)), auditTimeout)
+		if err != nil {
+			return err
+		}
+		named := map[ident.Ino]bool{}
+		for _, pos := range absent {
+			for _, ino := range auditor.Unflushed[pos] {
+				named[ino] = true
+			}
+		}
+		for ino := range named {
+			report.Add(audit.Finding{Ino: ino, What: "no journal that answers has all its unflushed bytes: see `shoal status`"})
+		}
 		for _, s := range kept {
 			if !auditor.HasSnapshot(s.Number) && o.host.config.Load().Snapshots.Numbered(s.Number) != nil {
 				report.Add(audit.Finding{What: fmt.Sprintf("its part of snapshot %q is lost: copy out what you need, and delete the snapshot", s.Name), Harmless: s.Incomplete})
