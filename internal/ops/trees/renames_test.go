@@ -209,7 +209,7 @@ func TestACloneHasAllThatKeepsMovingInItsSource(t *testing.T) {
 	withShot(t, whole)
 	for _, l := range limit.All() {
 		if strings.Contains(l.String(), "arrivals") {
-			defer l.Shrink(l.Least())()
+			defer l.Shrink(64)()
 		}
 	}
 	if withShot(t, whole); isSample {

@@ -15,7 +15,7 @@ import (
 )
 
 // mostArrivals need only outlast one listing of a folder, since a clone lists again what has been forgotten.
-var mostArrivals = limit.Declare("arrivals that an owner remembers", 2048, 64)
+var mostArrivals = limit.Declare("arrivals that an owner remembers", 2048, 16)
 
 // arrivals has the latest names that a walk of the tree may miss. A new file's is not among them, since that file was
 // nowhere when the walk began. The owner's mu guards it.
