@@ -20,14 +20,31 @@ func placesAbove(place s3bucket.Options) (above []s3bucket.Options) {
 	return above
 }
 
-// checkNotNested refuses a new tree inside the prefix of another, or of backups, since whoever deletes that would delete both.
+// checkNotNested refuses a new tree inside or above the prefix of another, or of backups, since whoever deletes the outer one
+// would delete both.
 func checkNotNested(ctx context.Context, place s3bucket.Options) error {
 	for _, above := range placesAbove(place) {
 		if isTaken(ctx, above) && !isTaken(ctx, place) {
 			return fmt.Errorf("%s is inside %s, which holds a file system or backups, so nothing was changed: give --bucket a prefix outside that", place.URL, above.URL)
 		}
 	}
-	return nil
+	b, err := s3bucket.New(ctx, place)
+	if err != nil {
+		return err
+	}
+	store := config.NewPatientStore(b, ident.NewRandom())
+	if _, err := store.Load(ctx); meansTaken(err) {
+		return nil
+	} else if !errors.Is(err, config.ErrUnformatted) {
+		return err
+	}
+	below, err := store.PlaceBelow(ctx)
+	if below != "" {
+		err = fmt.Errorf("its prefix %q holds a file system or backups", below)
+	} else if !errors.Is(err, config.ErrCrowded) {
+		return err
+	}
+	return fmt.Errorf("nothing was changed in %s, since %w: give --bucket an empty prefix", place.URL, err)
 }
 
 // isTaken is false of a place that cannot be read, since keys are often good for one prefix only.
@@ -36,5 +53,9 @@ func isTaken(ctx context.Context, place s3bucket.Options) bool {
 	if err == nil {
 		_, err = config.NewPatientStore(b, ident.NewRandom()).Load(ctx)
 	}
-	return err == nil || errors.Is(err, config.ErrMissing) || errors.Is(err, config.ErrRestoring) || errors.Is(err, config.ErrBackups)
+	return meansTaken(err)
+}
+
+func meansTaken(load error) bool {
+	return load == nil || errors.Is(load, config.ErrMissing) || errors.Is(load, config.ErrRestoring) || errors.Is(load, config.ErrBackups)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -59,6 +60,31 @@ func (s *Store) UsedPrefixes(ctx context.Context, yield func(prefix string) bool
 		}
 	}
 	return nil
+}
+
+// MostForeignKeys is how many objects PlaceBelow looks at.
+const MostForeignKeys = 100_000
+
+// ErrCrowded means that a place has more objects than that.
+var ErrCrowded = fmt.Errorf("it has over %d other objects, which is too many to search for another file system", MostForeignKeys)
+
+var keyBelow = regexp.MustCompile(`^(.+?)/((` + strings.Join([]string{Key, RestoringKey, BackupsKey, BackupTurnKey}, "|") + `)$|([0-9a-f]{4}-[0-9]{4}/))`)
+
+// PlaceBelow returns a longer prefix that holds a file system or backups, or an empty one.
+func (s *Store) PlaceBelow(ctx context.Context) (string, error) {
+	for after, seen := "", 0; seen < MostForeignKeys; {
+		page, more, err := s.List(ctx, "", after)
+		for _, object := range page {
+			if parts := keyBelow.FindStringSubmatch(object.Key); parts != nil && (parts[3] != "" || slices.Contains(treePrefixes(), parts[4])) {
+				return parts[1], nil
+			}
+			after, seen = object.Key, seen+1
+		}
+		if err != nil || !more {
+			return "", err
+		}
+	}
+	return "", ErrCrowded
 }
 
 // List returns one page of a listing. It fails with ErrUnreachable or the end of ctx.

@@ -37,3 +37,24 @@ func TestFormatFindsOneObjectOfATreeAmongOtherKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlaceBelowIsFoundByAnyOfItsMarks(t *testing.T) {
+	for key, want := range map[string]string{
+		"z/tree/" + config.Key:                  "z/tree",
+		"z/" + config.RestoringKey:              "z",
+		"z/" + config.BackupsKey:                "z",
+		"z/" + config.ShardPrefix(7) + "object": "z",
+		"z/2026-2027/plates":                    "",
+		"z/" + config.Key + ".yaml":             "",
+	} {
+		b := bucket.NewMemory(bucket.MemoryOptions{PageSize: 2})
+		for _, key := range []string{"a", "b", "c", key} {
+			if _, err := b.Put(t.Context(), key, []byte("bytes"), bucket.Always); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, err := config.NewStore(b, ident.SeededRandom(1)).PlaceBelow(t.Context()); got != want || err != nil {
+			t.Errorf("beside %s, the place below is %q, want %q: %v", key, got, want, err)
+		}
+	}
+}
