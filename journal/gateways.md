@@ -29,7 +29,7 @@ The newer ones came from Debian 13 and its backports: Samba 4.22 and 4.25, and G
 
 | bug | a setting | the mount | a newer release |
 | --- | --- | --- | --- |
-| [H1](bugs/H1-samba-removes-another-file.md): Samba removes another file | none | **cures all but one case** | no |
+| [H1](bugs/H1-samba-removes-another-file.md): Samba removes another file | none | **cures** | no |
 | [H2](bugs/H2-two-sambas-rename-to-one-name.md): a rename has two winners | none | **cures** | no |
 | [H3](bugs/H3-samba-drops-a-shared-lock.md): a shared lock ends early | **cures** | | no |
 | [H4](bugs/H4-samba-shows-an-old-time.md): an old time | **cures listings** | cannot | **4.25 cures** |
@@ -37,6 +37,7 @@ The newer ones came from Debian 13 and its backports: Samba 4.22 and 4.25, and G
 | [H6](bugs/H6-ganesha-cuts-a-listing-short.md): a short listing | none | **cures** | 15.13 cures |
 | [H7](bugs/H7-ganesha-ignores-acls.md): ACLs are ignored | none | **refuses** | fewer leaks |
 | [H8](bugs/H8-ganesha-refuses-read-locks.md): read locks fail | none | **cures** | in part, by its source |
+| [H22](bugs/H22-samba-removes-a-links-target.md): a link's target is removed | only unsafe ones | **refuses** | no |
 
 ### How the mount knows them
 It reads `/proc/TID/exe`, at the few requests where the answer matters: a removal, a rename, a listing, and some rare cases of the others.

@@ -9,5 +9,5 @@ A model tried these with the packaged settings, and with the clients of Linux 6.
 | X18: an open file gives ESTALE over NFS | Reproduced and fixed, as [H18](bugs/H18-an-open-nfs-file-goes-stale.md). |
 | X67: locks that do not bind | Reproduced, as [H19](bugs/H19-flock-does-not-bind-a-gateways-clients.md) and [H20](bugs/H20-an-smb-lock-is-lost-in-silence.md). |
 | Linux shows Ganesha's failed listing as a short one | Reproduced and fixed, in [H6](bugs/H6-ganesha-cuts-a-listing-short.md). |
-| Samba refuses names that begin with `._` | Reproduced. `rsync` exits with 23 at `__init__.py`, for the sake of its temporary name. `vfs_fruit` keeps such names for resource forks. |
+| Samba refuses names that begin with `._` | Reproduced and fixed, as [H27](bugs/H27-samba-refuses-some-names.md). |
 | Ganesha with more than 16 groups | Not tried. |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -81,15 +82,74 @@ func TestSambaRemovesAndRenamesOnlyTheFileThatItsClientMeans(t *testing.T) {
 }
 
 func TestSambaTellsApartTwoOpenFilesThatHaveHadOnePath(t *testing.T) {
-	knownbug.Open(t, "H1", errLost.Error())
 	worker, artist := withSamba(t)
-	must(t, errors.Join(os.Mkdir(worker.path("take"), 0o755), worker.write("take/frame", "artist")))
-	frame := artist.open("take/frame", smbAll)
-	must(t, errors.Join(worker.rename("take", "take1"), os.Mkdir(worker.path("take"), 0o755), worker.write("take/frame", "farm")))
-	must(t, artist.open("take1", smbRead).close())
-	artist.open("take/frame", smbRead)
-	t.Log("the rename gave", frame.rename("final", true))
-	must(t, worker.holds("take/frame", "farm"))
+	for take, disposition := range map[string]uint32{"found": smbExisting, "made": smbNew} {
+		if must(t, os.Mkdir(worker.path(take), 0o755)); disposition == smbExisting {
+			must(t, worker.write(take+"/frame", ""))
+		}
+		frame, err := artist.create(take+"/frame", smbAll, disposition, 0)
+		must(t, errors.Join(err, worker.rename(take, take+"1"), os.Mkdir(worker.path(take), 0o755), worker.write(take+"/frame", "farm")))
+		must(t, artist.open(take+"1", smbRead).close())
+		next := artist.open(take+"/frame", smbAll)
+		t.Log("the rename gave", frame.rename("final", true))
+		must(t, worker.holds(take+"/frame", "farm"))
+		t.Log("the removal gave", frame.remove())
+		must(t, errors.Join(worker.holds(take+"/frame", "farm"), next.rename("final", true), next.close(), worker.holds("final", "farm")))
+	}
+}
+
+const stream = "user.DosStream.tags:$DATA"
+
+// writeForked writes a file as macOS does, with a stream and a resource fork.
+func (f folder) writeForked(name string) error {
+	dir, base := filepath.Split(name)
+	return errors.Join(f.write(name, name), f.write(dir+"._"+base, name), unix.Setxattr(f.path(name), stream, []byte("red\x00"), 0))
+}
+
+func (f folder) holdsForked(name string) error {
+	dir, base := filepath.Split(name)
+	_, err := unix.Getxattr(f.path(name), stream, nil)
+	return errors.Join(f.holds(name, name), f.holds(dir+"._"+base, name), err)
+}
+
+func TestSambaSparesTheStreamsOfAFileThatItsClientDoesNotMean(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, worker.write("skin", "old"))
+	old := artist.open("skin", smbAll)
+	must(t, errors.Join(os.Remove(worker.path("skin")), worker.writeForked("skin")))
+	t.Log("the rename and the removal gave", old.rename("final", true), old.remove())
+	must(t, errors.Join(worker.holdsForked("skin"), artist.remove("skin:tags")))
+	if _, err := unix.Getxattr(worker.path("skin"), stream, nil); !errors.Is(err, unix.ENODATA) {
+		t.Errorf("a stream that its client has removed gives %v", err)
+	}
+}
+
+func TestSambaTellsFoldersApartInAShareAboveTheMount(t *testing.T) {
+	need(t, "smbd", "smbpasswd")
+	mounts, m := devtest.Start(t, devcluster.Options{Mounts: 2}).Mounts(), newMachine(t, strings.NewReplacer())
+	m.startSamba(filepath.Dir(mounts[1]))
+	worker, artist, in := folder(mounts[0]), m.connectSMB(), filepath.Base(mounts[1])+"/"
+	must(t, errors.Join(os.Mkdir(worker.path("stage"), 0o755), worker.write("stage/x", "new"), worker.write("x", "old"), worker.write("y", "old")))
+	artist.open(in+"stage/x", smbRead)
+	x, y := artist.open(in+"x", smbAll), artist.open(in+"y", smbAll)
+	must(t, errors.Join(worker.rename("stage/x", "x"), worker.rename("y", "y1"), os.Symlink("x", worker.path("y"))))
+	t.Log("the removals gave", x.remove(), y.remove())
+	must(t, errors.Join(worker.holds("x", "new"), worker.holds("y", "new")))
+
+	must(t, errors.Join(worker.publish("x", "newer"), os.Mkdir(worker.path("two"), 0o755), os.Symlink("../y1", worker.path("two/x"))))
+	must(t, errors.Join(artist.remove(in+"two/x"), os.Remove(worker.path("two"))))
+}
+
+func TestSambaServesNamesLikeThoseOfResourceForks(t *testing.T) {
+	worker, artist := withSamba(t)
+	f, err := artist.create(".__init__.py.Ab12Cd", smbAll, smbNew, 0)
+	must(t, err)
+	must(t, errors.Join(f.rename("__init__.py", true), f.close(), worker.holds("__init__.py", ""), worker.write("._notes", "old")))
+	old := artist.open("._notes", smbAll)
+	must(t, errors.Join(worker.publish("._notes", "new"), old.remove(), worker.holds("._notes", "new"), artist.remove("._notes")))
+	if listed, err := worker.lists("._notes"); listed || err != nil {
+		t.Errorf("the file is not gone: %v", err)
+	}
 }
 
 func TestSambaSparesAFilePublishedFromAFolderThatItsClientViews(t *testing.T) {
@@ -148,13 +208,9 @@ func TestSambaSparesALinkPublishedInPlaceOfAnOpenFile(t *testing.T) {
 }
 
 func TestSambaSparesALinkPublishedInPlaceOfAnOpenLink(t *testing.T) {
-	if isAtLeast(t, 4, 22, "smbd", "--version") {
-		t.Skip("these releases open links differently: see H22")
-	}
-	knownbug.Open(t, "H1", errLost.Error())
 	worker, artist := withSamba(t)
 	must(t, errors.Join(worker.write("v1", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
-	latest := artist.open("latest", smbAll)
+	latest := artist.open("latest", smbDelete)
 	must(t, errors.Join(os.Symlink("v2", worker.path("next")), worker.rename("next", "latest")))
 	t.Log("the rename gave", latest.rename("final", true))
 	must(t, worker.holds("latest", "new"))
@@ -289,13 +345,64 @@ func TestAnExclusiveLockOnAReadOnlyHandleBindsAWorker(t *testing.T) {
 	}
 }
 
-func TestSambaRemovesALinkAndNotItsTarget(t *testing.T) {
-	if isAtLeast(t, 4, 22, "smbd", "--version") {
-		knownbug.Open(t, "H22", errLost.Error())
+func TestSambaSparesTheTargetOfALinkThatItsClientChanges(t *testing.T) {
+	worker, artist := withSamba(t)
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), os.Mkdir(worker.path("empty"), 0o755), worker.writeForked("pub/v3"), worker.writeForked("pub/latest")))
+	must(t, errors.Join(os.Symlink("pub/v3", worker.path("step")), os.Symlink("pub", worker.path("way"))))
+	for _, target := range []string{"pub/v3", "step", "way/v3", "empty", "pub/missing"} {
+		for how, change := range map[string]func(smbFile) error{
+			"removal": smbFile.remove,
+			"rename":  func(f smbFile) error { return errors.Join(f.rename("final", false), f.close()) },
+		} {
+			for _, options := range []uint32{0, smbNoFollow} {
+				must(t, errors.Join(os.RemoveAll(worker.path("latest")), os.RemoveAll(worker.path("final")), os.Symlink(target, worker.path("latest"))))
+				f, err := artist.create("latest", smbDelete, smbExisting, options)
+				if err == nil {
+					// Samba 4.25 removes no link without a target, on any file system.
+					if err = change(f); options == smbNoFollow && err != nil && target != "pub/missing" {
+						t.Errorf("the %s of a link to %s gave %v", how, target, err)
+					}
+				}
+				if listed, _ := worker.lists("latest"); listed != (err != nil) {
+					t.Errorf("the %s of a link to %s with the options %#x gave %v, and its being listed is %v", how, target, options, err, listed)
+				}
+				must(t, errors.Join(worker.holdsForked("pub/v3"), unix.Access(worker.path("empty"), 0)))
+			}
+		}
+		must(t, errors.Join(os.RemoveAll(worker.path("latest")), os.Symlink(target, worker.path("latest")), worker.writeForked("draft")))
+		draft := artist.open("draft", smbAll)
+		if err := draft.rename("latest", true); err == nil {
+			must(t, worker.holds("latest", "draft"))
+		} else {
+			must(t, worker.holdsForked("draft"))
+		}
+		must(t, errors.Join(draft.close(), worker.holdsForked("pub/v3"), worker.holdsForked("pub/latest"), os.RemoveAll(worker.path("._latest"))))
 	}
-	need(t, "smbpasswd", "smbclient")
-	share := folder(t.TempDir())
-	must(t, errors.Join(share.write("v3", "texture"), os.Symlink("v3", share.path("latest"))))
-	_, err := newMachine(t, strings.NewReplacer()).startSamba(string(share)).do("", "del latest")
-	must(t, errors.Join(err, share.holds("v3", "texture")))
+
+	direct := artist.open("pub/v3", smbAll)
+	must(t, errors.Join(artist.follow("step", smbRead).close(), direct.rename("pub/v4", false), direct.close(), artist.remove("way/v4"), artist.remove("empty")))
+}
+
+func TestSambasPathsAreRememberedThroughACrashOfItsMount(t *testing.T) {
+	need(t, "smbd", "smbpasswd")
+	cluster, m := devtest.Start(t, devcluster.Options{Mounts: 2}), newMachine(t, strings.NewReplacer())
+	m.startSamba(cluster.Mounts()[1])
+	worker, artist := folder(cluster.Mounts()[0]), m.connectSMB()
+	must(t, errors.Join(worker.write("v1", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
+	latest := artist.follow("latest", smbAll)
+	must(t, cluster.Fault(t.Context(), devcluster.Crash, "mount-1"))
+	must(t, errors.Join(os.Symlink("v2", worker.path("next")), worker.rename("next", "latest")))
+	t.Log("the removal gave", latest.remove())
+	must(t, errors.Join(worker.holds("v1", "old"), worker.holds("latest", "new")))
+}
+
+func TestALinkThatSambaMakesIsOneForWorkers(t *testing.T) {
+	const ioctl, setReparsePoint, symbolicLink = 11, 0x900a4, uint32(0xa000000c)
+	worker, artist := withSamba(t)
+	f, err := artist.create("latest", smbAll, smbNew, smbNoFollow)
+	must(t, errors.Join(err, worker.write("v1", "texture")))
+	link := pack(little, symbolicLink, []uint16{20, 0, 0, 4, 4, 4, 1, 0}, wide("v1v1"))
+	if _, err := f.call(ioctl, []uint32{57, setReparsePoint}, f.id, []uint32{smbHeader + 56, uint32(len(link)), 0, 0, 0, 0, 1, 0}, link); err == nil {
+		must(t, worker.holds("latest", "texture"))
+	}
 }

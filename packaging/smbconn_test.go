@@ -57,8 +57,10 @@ const (
 	smbGoOn          smbStatus = 0xc0000016
 	smbNameCollision smbStatus = 0xc0000035
 
-	smbRead, smbAll                    uint32 = 0x120089, 0x13019f
+	smbRead, smbAll, smbDelete         uint32 = 0x120089, 0x13019f, 0x10080
 	smbShared, smbExclusive, smbUnlock uint32 = 0x11, 0x12, 4
+
+	smbExisting, smbNew, smbNoFollow uint32 = 1, 2, 0x200000
 
 	smbHeader = 64
 )
@@ -108,9 +110,21 @@ type smbFile struct {
 }
 
 func (c *smbConn) tryOpen(path string, access uint32) (smbFile, error) {
-	const create, shareAll, existing, noFollow = 5, 7, 1, 0x200000
+	return c.create(path, access, smbExisting, smbNoFollow)
+}
+
+// follow opens what a symbolic link leads to.
+func (c *smbConn) follow(path string, access uint32) smbFile {
+	c.t.Helper()
+	f, err := c.create(path, access, smbExisting, 0)
+	must(c.t, err)
+	return f
+}
+
+func (c *smbConn) create(path string, access, disposition, options uint32) (smbFile, error) {
+	const create, shareAll = 5, 7
 	name := wide(path)
-	answer, err := c.call(create, []uint32{57, 2, 0, 0, 0, 0, access, 0, shareAll, existing, noFollow}, []uint16{smbHeader + 56, uint16(len(name))}, [8]byte{}, name)
+	answer, err := c.call(create, []uint32{57, 2, 0, 0, 0, 0, access, 0, shareAll, disposition, options}, []uint16{smbHeader + 56, uint16(len(name))}, [8]byte{}, name)
 	if err != nil {
 		return smbFile{}, fmt.Errorf("open %s: %w", path, err)
 	}
@@ -126,9 +140,12 @@ func (c *smbConn) open(path string, access uint32) smbFile {
 
 // remove is DeleteFile, which takes effect when the file's last handle is closed.
 func (c *smbConn) remove(path string) error {
-	const disposition, mayDelete = 13, 0x10080
-	f := c.open(path, mayDelete)
-	must(c.t, f.set(disposition, []byte{1}))
+	return c.open(path, smbDelete).remove()
+}
+
+func (f smbFile) remove() error {
+	const disposition = 13
+	must(f.t, f.set(disposition, []byte{1}))
 	return f.close()
 }
 

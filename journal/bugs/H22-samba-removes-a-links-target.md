@@ -4,8 +4,21 @@
 
 **How it showed.** `smbclient`'s `del latest` left the link, and removed the file that it leads to. A rename through such a handle moved that file. Samba 4.22 and 4.25 did so on ext4, and 4.17 did not.
 
-**Cause.** These releases follow the link unless the client opens it with `FILE_OPEN_REPARSE_POINT`. With that flag they were right, as they were for Linux's client with `posix`. Windows and macOS were not tried.
+A trace of Samba's calls then showed more. A rename onto a link replaced its target, as in an editor's save. If the target was missing, the rename took the link's name in the target's folder. And 4.17 removed the target's streams along with a link.
 
-**It is open.** The mount gets a plain call for a file that Samba has open. `follow symlinks = no` was not tried, since workstations could then read through no link at all.
+**Cause.** These releases put the target's path in the place of the link's, unless the client opens that with `FILE_OPEN_REPARSE_POINT` or `posix`. A rename's new name has no such flag.
 
-**Test.** `packaging.TestSambaRemovesALinkAndNotItsTarget` is marked for those releases.
+| option | outcome |
+| --- | --- |
+| `wide links = yes` | By its source, Samba then never sees a link. But any user could reach the gateway's own files through one. |
+| `follow symlinks = no` | By its source, it refuses all these calls. But it also hides links from listings, so a copy of a folder would silently lack them. |
+| Another release | 4.17 has [H4](H4-samba-shows-an-old-time.md). The source of the coming 4.26 has the same lines. |
+| **The mount notes how Samba came to each file** | Built. |
+
+**Fix.** Just these releases still have the link open when they look its target up. The mount sees that, and refuses to remove, move or replace the file for as long as a descriptor that came this way is open (`mount/sambaroutes.go`). The notes are in the ledger, so they outlast a crash.
+It does not remove the link in the file's place, since it cannot tell which of two handles a call is for.
+
+**Cost.** Such a call gets "access denied", as does a change of the target while the same workstation has the link open. A mount that serves Samba lets the kernel keep no name, so each step of a path is a request. A name that the kernel had from before Samba's first look-up can go unseen until the kernel drops it.
+Each thread's first look-up on any mount reads one link in `/proc`. Samba's look-up of a link's target reads all its descriptors. These are counts, and were not timed.
+
+**Tests.** `packaging.TestSambaSparesTheTargetOfALinkThatItsClientChanges` and `TestSambasPathsAreRememberedThroughACrashOfItsMount`. Both failed without the fix on 4.17 and on 4.25. Run them with each new release of Samba, since the open link is an accident of its source.

@@ -6,8 +6,8 @@
 
 **Cause.** The mount took the viewer's descriptor for the one that was meant, though its path was in another folder.
 
-**Fix.** The mount follows each descriptor's folder from the top of the share, and leaves out those that are not the call's (`openIn`). If the share's top is outside the mount, all still count, and this bug, H25 and H26 remain.
+**Fix.** The mount leaves out the descriptors whose paths are not in the call's folder (`openAt`). It first followed each path from the top of the share, which left this bug, H25 and H26 in a share whose top is outside the mount. Samba makes the call through a descriptor of the folder, so the mount now compares the paths with that one's.
 
-**Cost.** Samba's removals and renames make two more calls in `/proc`, and one look-up for each step of those folders. These are counts, and were not timed.
+**Cost.** Samba's removals and renames make one `statx` in `/proc` for each of its descriptors. That is a count, and was not timed.
 
-**Test.** `packaging.TestSambaSparesAFilePublishedFromAFolderThatItsClientViews`.
+**Tests.** `packaging.TestSambaSparesAFilePublishedFromAFolderThatItsClientViews` and `TestSambaTellsFoldersApartInAShareAboveTheMount`.

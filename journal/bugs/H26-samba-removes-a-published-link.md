@@ -8,6 +8,6 @@
 
 **Fix.** A link is not accepted while Samba has a file open under that very path. The cost is that of [H23](H23-samba-removes-a-file-from-staging.md).
 
-**One case is open,** and is listed under H1: a link that replaces another link. No descriptor has that path. No fix has been tried.
+A link that replaces another link needed more before Samba 4.22, where no descriptor has that path. The mount notes through which link Samba has come to each file, as for [H22](H22-samba-removes-a-links-target.md).
 
-**Test.** `packaging.TestSambaSparesALinkPublishedInPlaceOfAnOpenFile`. `TestSambaSparesALinkPublishedInPlaceOfAnOpenLink` is marked.
+**Tests.** `packaging.TestSambaSparesALinkPublishedInPlaceOfAnOpenFile` and `TestSambaSparesALinkPublishedInPlaceOfAnOpenLink`.

@@ -61,6 +61,7 @@ func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags u
 		if err == nil {
 			n, _ := fs.reference(r.Thread(), &attr, at)
 			n.setCreator(r.Thread())
+			fs.noteRoute(r, fs.trailOf(r.Thread()), at, &fsop.Inode{Attr: attr})
 			return fs.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) { return attr, nil })
 		}
 		if !errors.Is(err, unix.EEXIST) || flags&unix.O_EXCL != 0 {

@@ -95,7 +95,7 @@ func (fs *fileSystem) remove(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
 	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
-	meant, err := fs.meantAt(r, place{dir, name})
+	meant, err := fs.sambaCallOf(r).meantAt(place{dir, name})
 	if err != nil {
 		return err
 	}
@@ -170,7 +170,11 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	op.Name, rest = fusedev.CutName(rest)
 	op.NewName, _ = fusedev.CutName(rest)
 	from, to := place{dir, op.Name}, place{newDir, op.NewName}
-	meant, err := fs.meantAt(r, from)
+	samba := fs.sambaCallOf(r)
+	meant, err := samba.meantAt(from)
+	if err == nil {
+		err = samba.checkTarget(meant.ino, to)
+	}
 	if err != nil {
 		return err
 	}
@@ -208,6 +212,9 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 		}
 		return err
 	}, from, to)
+	if err == nil && meant.ino != 0 {
+		fs.reroute(meant.ino, from, to)
+	}
 	if err == nil {
 		if fs.moves.announce(r.Context(), source.node); op.Exchange {
 			fs.moves.announce(r.Context(), target.node)

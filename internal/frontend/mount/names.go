@@ -32,6 +32,8 @@ type names struct {
 	sightings atomic.Uint64 // numbers the answers to look-ups
 	trails    sync.Map      // a *trail for each thread.ID
 
+	servesSamba atomic.Bool // Samba has looked a name up, and must be seen to take every step
+
 	starving      atomic.Int32 // callers that wait for a move which the kernel has refused
 	renamingUntil atomic.Int64 // a clock.Instant: up to which this mount is likely to be renaming between directories
 
@@ -103,6 +105,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
+	fs.noteRoute(r, trail, at, &inode)
 	dir.noteFoundOwner(inode.UID)
 	held, err := fs.mayBeHeld(r, trail, &found, at)
 	if err != nil {
@@ -151,13 +154,14 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	if mustAsk {
 		fs.dropAttr(child) // so that the caller's next step asks
 	}
-	if inPlace && !mustAsk && finalIn != nil && fs.immutables.keepsNameOf(&inode.Attr) {
+	timed := inPlace && !fs.servesSamba.Load()
+	if timed && !mustAsk && finalIn != nil && fs.immutables.keepsNameOf(&inode.Attr) {
 		fs.saw(trail, at, child.id, false)
 		fs.immutables.replyEntry(r, fs.identity.Generation.entry(child.id, &inode.Attr), fs.immutables.attrTimeout(child, &inode.Attr))
 		return nil
 	}
 	var nameLeases []fsclient.Lease
-	if inPlace && !barred {
+	if timed && !barred {
 		nameLeases = fs.leasesIfBusy(trail, child, at)
 	}
 	fs.saw(trail, at, child.id, barred)

@@ -20,14 +20,26 @@ import (
 
 func isSamba(r *request) bool { return r.Thread().Runs("smbd") }
 
-// isResourceFork reports whether Samba moves and removes a file along with another, without opening it (vfs_fruit).
-func isResourceFork(name string) bool { return strings.HasPrefix(name, "._") }
+// forkPrefix begins the name of a resource fork, which Samba moves and removes along with its file, unopened (vfs_fruit).
+const forkPrefix = "._"
+
+func isResourceFork(name string) bool { return strings.HasPrefix(name, forkPrefix) }
+
+// forked returns the place of the file that a resource fork belongs to.
+func forked(fork place) (_ place, ok bool) {
+	name, ok := strings.CutPrefix(fork.name, forkPrefix)
+	return place{fork.dir, name}, ok && name != "" && name != "." && name != ".."
+}
 
 // needsLink reports whether the caller must be shown a link that a file no longer has. Samba takes a file without links for
 // one that does not exist (VALID_STAT), so an open that has just lost a race with a republish would find nothing.
 func needsLink(r *request, attr *fsop.Attr) bool {
 	return attr.Nlink == 0 && !attr.IsDir() && isSamba(r)
 }
+
+// fakesSpecialFile reports whether Samba is marking an empty file as a symbolic link, a FIFO or the like. Only its own clients
+// would take it for one, and workers would read no bytes.
+func fakesSpecialFile(r *request, xattr string) bool { return xattr == "user.SmbReparse" && isSamba(r) }
 
 // meantFile is the file that a caller means by the name that it removes or moves. The zero value means whichever has the name.
 type meantFile struct {
@@ -36,97 +48,166 @@ type meantFile struct {
 	answer    error // for that case
 }
 
-// meantAt finds the file among Samba's descriptors. If those leave a doubt, it chooses so that nothing changes.
-func (s *services) meantAt(r *request, at place) (meantFile, error) {
-	if !isSamba(r) || isResourceFork(at.name) {
+// sambaCall is what one of Samba's processes has open as it makes a call.
+type sambaCall struct {
+	*names
+	r      *request
+	open   []thread.OpenFile
+	routes []routeRecord
+}
+
+// sambaCallOf returns nil unless the caller is Samba, and its descriptors can be read.
+func (ns *names) sambaCallOf(r *request) *sambaCall {
+	if !isSamba(r) {
+		return nil
+	}
+	open, err := r.Thread().OpenOn(ns.conn.Device())
+	if err != nil {
+		return nil
+	}
+	return &sambaCall{ns, r, open, ns.trailOf(r.Thread()).routes.of(open)}
+}
+
+// openAt returns the open files that Samba may take to have a name. It makes its calls through a descriptor of the folder.
+func (c *sambaCall) openAt(at place) (files []ident.Ino) {
+	dirs := slices.DeleteFunc(slices.Clone(c.open), func(f thread.OpenFile) bool { return f.Ino != uint64(at.dir.ino) })
+	for _, f := range c.open {
+		if f.IsNamed(at.name) && f.Ino != uint64(at.dir.ino) && (len(dirs) == 0 || slices.ContainsFunc(dirs, f.IsIn)) {
+			files = append(files, ident.Ino(f.Ino))
+		}
+	}
+	path := c.hashOf(at)
+	for _, route := range c.routes {
+		if route.Path == path && route.Link == 0 {
+			files = append(files, route.Ino)
+		}
+	}
+	return files
+}
+
+// isMisledTo reports whether Samba may take a file for the symbolic link that its client has named.
+func (c *sambaCall) isMisledTo(ino ident.Ino) bool {
+	return slices.ContainsFunc(c.routes, func(r routeRecord) bool { return r.Ino == ino && r.Misled })
+}
+
+// meantAt finds the file that a removal or a rename means among Samba's descriptors. If those leave a doubt, it chooses so that
+// nothing changes.
+func (c *sambaCall) meantAt(at place) (meantFile, error) {
+	if c == nil {
 		return meantFile{}, nil
 	}
-	open, unseen := r.Thread().OpenAs(s.conn.Device(), at.name)
-	found, err := s.client.Lookup(r.Context(), at.dir.ino, at.name)
-	if err != nil || unseen != nil {
-		return meantFile{}, err
+	if file, ok := forked(at); ok && c.openAt(file) != nil {
+		if meant, err := c.meantAt(file); err != nil || meant.displaced {
+			return meantFile{at.dir.ino, true, unix.ENOENT}, err
+		}
 	}
-	open, surelyHere, err := s.openIn(r, at.dir.ino, open)
+	open := c.openAt(at)
+	if open == nil && isResourceFork(at.name) {
+		return meantFile{}, nil
+	}
+	found, err := c.client.Lookup(c.r.Context(), at.dir.ino, at.name)
 	if err != nil {
 		return meantFile{}, err
 	}
-	if i := slices.IndexFunc(open, func(f thread.OpenFile) bool { return f.Ino == uint64(found.Ino) }); i >= 0 {
-		for _, f := range open {
-			if f.Folder == open[i].Folder && f.Ino != open[i].Ino {
-				return meantFile{ident.Ino(f.Ino), true, unix.EBUSY}, nil
-			}
-		}
-		return meantFile{ino: found.Ino}, nil
-	}
 	meant := meantFile{at.dir.ino, true, unix.ENOENT} // No folder has a name in itself.
-	for _, f := range open {
-		meant.ino = ident.Ino(f.Ino)
-		inode, _, err := s.client.Stat(r.Context(), meant.ino)
-		if err != nil && !errors.Is(err, unix.ESTALE) {
-			return meantFile{}, err
-		} else if inode.Nlink == 0 {
-			if r.Op() == fusedev.Unlink { // It has been removed already.
-				meant.answer = nil
+	switch {
+	case c.isMisledTo(found.Ino):
+		meant.answer = unix.EACCES
+	case slices.Contains(open, found.Ino), open == nil && found.Type == unix.S_IFLNK:
+		if open == nil { // Before 4.22, Samba opens only what a link leads to.
+			open = c.linksAt(at)
+		}
+		if !slices.ContainsFunc(open, func(ino ident.Ino) bool { return ino != found.Ino }) {
+			return meantFile{ino: found.Ino}, nil
+		}
+		meant.answer = unix.EBUSY
+	case c.r.Op() == fusedev.Unlink:
+		for _, ino := range open {
+			if inode, _, err := c.client.Stat(c.r.Context(), ino); err != nil && !errors.Is(err, unix.ESTALE) {
+				return meantFile{}, err
+			} else if inode.Nlink == 0 { // It has been removed already.
+				return meantFile{ino, true, nil}, nil
 			}
-			return meant, nil
 		}
 	}
-	if found.Type == unix.S_IFLNK && !surelyHere { // Samba has opened what that leads to.
-		return meantFile{ino: found.Ino}, nil
+	if i := slices.IndexFunc(open, func(ino ident.Ino) bool { return ino != found.Ino }); i >= 0 {
+		meant.ino = open[i]
 	}
 	return meant, nil
 }
 
-// openIn leaves out the files whose paths lead to another folder than dir, and reports whether any is known to lead to dir.
-// It follows them from the top of the share, which is Samba's working directory.
-func (s *services) openIn(r *request, dir ident.Ino, open []thread.OpenFile) (kept []thread.OpenFile, surely bool, err error) {
-	share, top, known := r.Thread().WorkingFolder(s.conn.Device())
-	folders := map[string]ident.Ino{} // so that the files of one folder stay or go together
-	for _, f := range open {
-		below, inShare := strings.CutPrefix(f.Folder, share)
-		if !known || !inShare {
-			kept = append(kept, f)
-			continue
-		}
-		if _, followed := folders[below]; !followed {
-			if folders[below], err = s.folderBelow(r, ident.Ino(top), below); err != nil {
-				return nil, false, err
-			}
-		}
-		if folders[below] == dir {
-			kept, surely = append(kept, f), true
+// linksAt returns the symbolic links of one path through which Samba may have opened files.
+func (c *sambaCall) linksAt(at place) (links []ident.Ino) {
+	path := c.hashOf(at)
+	for _, route := range c.routes {
+		if route.Path == path {
+			links = append(links, route.Link)
 		}
 	}
-	return kept, surely, nil
+	return links
 }
 
-// folderBelow returns zero if the path leads to no folder.
-func (s *services) folderBelow(r *request, dir ident.Ino, path string) (ident.Ino, error) {
-	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
-		found, err := s.client.Lookup(r.Context(), dir, name)
-		if err != nil || found.Ino == 0 || found.Type != unix.S_IFDIR {
-			return 0, err
-		}
-		dir = found.Ino
+// checkTarget refuses a rename for which Samba has followed a symbolic link at the new name. It would replace the link's
+// target, or take the link's name in the folder of a missing one.
+func (c *sambaCall) checkTarget(moved ident.Ino, to place) error {
+	if c == nil {
+		return nil
 	}
-	return dir, nil
+	if file, ok := forked(to); ok && moved == 0 {
+		to = file
+	}
+	found, err := c.client.Lookup(c.r.Context(), to.dir.ino, to.name)
+	if err != nil {
+		return err
+	}
+	isElsewhere := func(f thread.OpenFile) bool {
+		return f.IsLink && f.IsNamed(to.name) && f.Ino != uint64(moved) && f.Ino != uint64(found.Ino) && len(descriptorsOf(c.open, ident.Ino(f.Ino))) > 1
+	}
+	if found.Ino != moved && c.isMisledTo(found.Ino) || slices.ContainsFunc(c.open, isElsewhere) {
+		return unix.EACCES
+	}
+	return nil
+}
+
+// sharesPath reports whether another open file has had a path of this one.
+func (c *sambaCall) sharesPath(ino ident.Ino) bool {
+	for _, f := range c.open {
+		if f.Ino == uint64(ino) && slices.ContainsFunc(c.open, func(o thread.OpenFile) bool { return o.Path == f.Path && o.Ino != f.Ino }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.routes, func(r routeRecord) bool {
+		return r.Ino == ino && r.Link == 0 && slices.ContainsFunc(c.routes, func(o routeRecord) bool { return o.Path == r.Path && o.Link == 0 && o.Ino != ino })
+	})
 }
 
 // checkMeantLink refuses Samba a hard link to a file that it does not have open, or whose path another open file has had.
-func (s *services) checkMeantLink(r *request, ino ident.Ino) error {
-	if !isSamba(r) {
+func (ns *names) checkMeantLink(r *request, ino ident.Ino) error {
+	switch c := ns.sambaCallOf(r); {
+	case c == nil:
+	case descriptorsOf(c.open, ino) == nil:
+		return unix.ENOENT
+	case c.sharesPath(ino):
+		return unix.EBUSY
+	}
+	return nil
+}
+
+// checkMeantStream keeps the streams of a file that meantAt would spare. Samba removes those first, and opens the name anew for
+// each. To remove a stream that its client has named, it uses that stream's own descriptor.
+func (ns *names) checkMeantStream(r *request, n *node, xattr string) error {
+	if !strings.HasPrefix(xattr, "user.DosStream") && xattr != "user.org.netatalk.Metadata" {
 		return nil
 	}
-	if open, unseen := r.Thread().OpenOn(s.conn.Device()); unseen == nil {
-		i := slices.IndexFunc(open, func(f thread.OpenFile) bool { return f.Ino == uint64(ino) })
-		if i < 0 {
-			return unix.ENOENT
-		}
-		for _, f := range open {
-			if f.Folder == open[i].Folder && f.Name == open[i].Name && f.Ino != open[i].Ino {
-				return unix.EBUSY
-			}
-		}
+	c := ns.sambaCallOf(r)
+	if c == nil {
+		return nil
+	}
+	reopensLink := func(r routeRecord) bool {
+		return r.Ino == n.ino && r.Link != 0 && len(descriptorsOf(c.open, r.Ino))+len(descriptorsOf(c.open, r.Link)) > 1
+	}
+	if c.sharesPath(n.ino) || slices.ContainsFunc(c.routes, reopensLink) {
+		return unix.EBUSY
 	}
 	return nil
 }

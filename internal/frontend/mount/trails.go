@@ -42,6 +42,7 @@ type trail struct {
 	record *ledger.Record[trailRecord]
 
 	absent  absences
+	routes  routes
 	listing ganeshasListing
 
 	mu      sync.Mutex
@@ -100,6 +101,7 @@ func (ns *names) restoreTrails() {
 		}
 		ns.trails.Store(r.Thread, t)
 	}
+	ns.restoreRoutes()
 }
 
 // forgetEndedThreads is the sweep's.
@@ -109,6 +111,7 @@ func (ns *names) forgetEndedThreads() {
 			t.takeMove()
 			ns.trails.Delete(t.caller)
 			t.record.Delete()
+			t.routes.end()
 		}
 	}
 }

@@ -41,6 +41,9 @@ func (fs *fileSystem) setxattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
+	if fakesSpecialFile(r, name) {
+		return unix.EOPNOTSUPP
+	}
 	return fs.changeXattr(r, n, fsop.SetXattr{
 		Ino: n.ino, Xattr: fsop.Xattr{Name: name, Value: bytes.Clone(value)},
 		OnlyCreate: in.flags&unix.XATTR_CREATE != 0, OnlyReplace: in.flags&unix.XATTR_REPLACE != 0,
@@ -54,6 +57,9 @@ func (fs *fileSystem) removexattr(r *request, n *node) error {
 	}
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _, err := fs.cutXattrName(rest)
+	if err == nil {
+		err = fs.checkMeantStream(r, n, name)
+	}
 	if err != nil {
 		return err
 	}

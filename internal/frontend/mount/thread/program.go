@@ -11,13 +11,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// deleted is what the kernel appends to a path that it has dropped.
+const deleted = " (deleted)"
+
 // link returns the path in one of the thread's links, which is the last that the kernel knew the file by.
 func (id ID) link(name string) (string, error) {
 	if !id.IsVisible() {
 		return "", unix.ESRCH
 	}
 	target, err := os.Readlink(fmt.Sprint("/proc/", id, "/", name))
-	return strings.TrimSuffix(target, " (deleted)"), err
+	return strings.TrimSuffix(target, deleted), err
 }
 
 // Runs reports whether the thread is known to run a program of that file name.
@@ -26,24 +29,28 @@ func (id ID) Runs(program string) bool {
 	return path.Base(file) == program
 }
 
-// OpenFile is what a descriptor leads to.
+// OpenFile is a descriptor, and what it leads to.
 type OpenFile struct {
-	Folder string // as the kernel last knew it
-	Name   string
+	Number int
+	Path   string // as the kernel last knew it
 	Ino    uint64
+	IsLink bool
 }
 
-// OpenAs returns the files of a device that the thread has open under a name, in any folder, though they may have lost it since.
-func (id ID) OpenAs(device uint64, name string) ([]OpenFile, error) {
-	return id.openFiles(device, func(base string) bool { return base == name || base+" (deleted)" == name })
+// IsNamed reports whether the file's last known name may be that one.
+func (f OpenFile) IsNamed(name string) bool {
+	base := path.Base(f.Path)
+	return base == name || base+deleted == name
 }
 
-// OpenOn returns all the files of a device that the thread has open.
+// IsIn reports whether the file's last known path may be in a folder.
+func (f OpenFile) IsIn(folder OpenFile) bool {
+	dir := path.Dir(f.Path)
+	return dir == folder.Path || dir == folder.Path+deleted
+}
+
+// OpenOn returns the thread's descriptors for the files of a device. It sends no request to the file system.
 func (id ID) OpenOn(device uint64) ([]OpenFile, error) {
-	return id.openFiles(device, func(string) bool { return true })
-}
-
-func (id ID) openFiles(device uint64, wanted func(name string) bool) ([]OpenFile, error) {
 	table := fmt.Sprint("/proc/", id, "/fd/")
 	descriptors, err := os.ReadDir(table)
 	if err != nil {
@@ -51,33 +58,18 @@ func (id ID) openFiles(device uint64, wanted func(name string) bool) ([]OpenFile
 	}
 	var files []OpenFile
 	for _, fd := range descriptors {
-		file, err := id.link("fd/" + fd.Name())
-		if err != nil && !errors.Is(err, unix.ENOENT) { // which means that it has been closed
-			return nil, err
-		}
-		folder, base := path.Split(file)
-		if !wanted(base) {
+		var stat unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, table+fd.Name(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_TYPE, &stat)
+		if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != device {
 			continue
 		}
-		if ino, ok := inodeOn(device, table+fd.Name()); ok {
-			files = append(files, OpenFile{folder, base, ino})
+		if file, err := id.link("fd/" + fd.Name()); err == nil {
+			files = append(files, OpenFile{int(number([]byte(fd.Name()), 10)), file, stat.Ino, stat.Mode&unix.S_IFMT == unix.S_IFLNK})
+		} else if !errors.Is(err, unix.ENOENT) { // which means that it has been closed
+			return nil, err
 		}
 	}
 	return files, nil
-}
-
-// WorkingFolder returns the path, with a final slash, and the inode of the thread's working directory, if that is on the device.
-func (id ID) WorkingFolder(device uint64) (folder string, ino uint64, ok bool) {
-	folder, err := id.link("cwd")
-	ino, ok = inodeOn(device, fmt.Sprint("/proc/", id, "/cwd"))
-	return strings.TrimSuffix(folder, "/") + "/", ino, ok && err == nil
-}
-
-// inodeOn sends no request to the file system.
-func inodeOn(device uint64, file string) (ino uint64, ok bool) {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, file, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	return stat.Ino, err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == device
 }
 
 // LooksWhereItLists reports whether a thread that waits for a reply is known to be examining a name through a descriptor
