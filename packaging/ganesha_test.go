@@ -13,7 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func withGanesha(t *testing.T, acls bool) (_ *devcluster.Cluster, worker folder, _ *nfsConn) {
@@ -104,7 +103,6 @@ func TestAnOpenFileOutlivesItsNameThroughGanesha(t *testing.T) {
 }
 
 func TestAWorkersFlockBindsAClientOfGanesha(t *testing.T) {
-	knownbug.Open(t, "H19", errUnbound.Error())
 	cluster, worker, artist := withGanesha(t, false)
 	administer(t, cluster, "touch shot")
 	must(t, unix.Flock(int(worker.open(t, "shot", os.O_RDWR).Fd()), unix.LOCK_EX))

@@ -282,6 +282,23 @@ func TestASharedLockThroughSambaLastsAsLongAsAnyHolder(t *testing.T) {
 	must(t, errors.Join(second.lock(smbUnlock), lockByte(rival, unix.F_WRLCK, 0)))
 }
 
+func TestAWorkersFlockAndALockThroughSambaBindEachOther(t *testing.T) {
+	const read = 8
+	worker, artist := withSamba(t)
+	must(t, worker.write("cache", "data"))
+	rival, f := int(worker.open(t, "cache", os.O_RDWR).Fd()), artist.open("cache", smbAll)
+	must(t, unix.Flock(rival, unix.LOCK_EX))
+	if f.lock(smbShared) == nil {
+		t.Fatal(errUnbound)
+	}
+	_, err := f.call(read, []uint32{49, 4, 0, 0}, f.id, [17]byte{})
+	must(t, errors.Join(err, unix.Flock(rival, unix.LOCK_SH), f.lock(smbShared)))
+	if err := unix.Flock(rival, unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EAGAIN) {
+		t.Fatalf("a worker's flock gave %v beside a client's lock", err)
+	}
+	must(t, errors.Join(f.lock(smbUnlock), unix.Flock(rival, unix.LOCK_EX)))
+}
+
 func TestSambaSoonProbesASilentWorkstation(t *testing.T) {
 	need(t, "smbd", "smbpasswd")
 	m := newMachine(t, strings.NewReplacer())

@@ -6,7 +6,9 @@
 
 **Cause.** Both protocols have only locks on ranges, which the servers take with `fcntl`. On Linux those ignore `flock`, on a local disk too.
 
-**It is open.** No cure was built. The mount could take both kinds for a gateway, but it would have to undo one if the other were refused, and the conversion of a `flock` is not atomic.
-The sound cure is a third kind of lock, which conflicts with both. That needs a new stored field and its gate, and changes to the owner's queues and to the client's record of its locks.
+**Fix.** The mount gives the locks of Samba and Ganesha a process id that no process has, and the owner lets such a lock conflict with both kinds (`fsop.GatewayPID`). That needs no new field, and an older node takes it for a plain lock.
+Samba's test before each read and write stays plain, so a `flock` remains advisory. Taking both kinds in the mount was passed over, since one would have to be undone if the other were refused.
 
-**Test.** `packaging.TestAWorkersFlockBindsAClientOfGanesha` is marked.
+**Cost.** Each `fcntl` lock or test on any mount reads up to two links in `/proc`. That is a count, and was not timed.
+
+**Tests.** `packaging.TestAWorkersFlockBindsAClientOfGanesha` and `TestAWorkersFlockAndALockThroughSambaBindEachOther`. Both failed without the fix.

@@ -6,6 +6,9 @@
 
 **Cause.** The import learns whether a file has a writer by taking a read lease, which it gives back with its next system call.
 
-**What is left to try.** `/proc/*/maps` shows mappings without touching the file. It misses other containers and direct writes that are under way, so an import could again keep old bytes, which is worse. It was not built.
+**What was tried.** A script tried `fdatasync` in the lease's place, since a write-back makes the next store to a mapping stamp the file. That held on ext4, but not on tmpfs. And beside a direct write of 256 MiB it read an old byte in one of five runs, after which no time moved.
+So an import could again keep old bytes, which is worse.
+
+Two other ways were not built. `/proc/*/maps` misses other containers, and those direct writes. Comparing every recently changed file again would rest on a guess at how long a write can last.
 
 **Test.** `transfer.TestACopyRefusesNoWriterOfItsSource`, which depends on luck.

@@ -99,7 +99,7 @@ func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated 
 		return unix.ESTALE // the reply would set the size of a file that may have pages
 	}
 	n, _ := fs.reference(r.Thread(), &attr, at)
-	return fs.answerCreate(r, at.dir, n, flags&^openedByMaker, func() (fsop.Attr, error) {
+	return fs.answerCreate(r, at.dir, n, flags&^openedByMaker|openedByOther, func() (fsop.Attr, error) {
 		if flags&unix.O_TRUNC != 0 {
 			n.changers.addAnyone()
 		}

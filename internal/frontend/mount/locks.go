@@ -27,16 +27,25 @@ var (
 	kernelLockTypes = [...]uint32{fsop.Unlocked: unix.F_UNLCK, fsop.Shared: unix.F_RDLCK, fsop.Exclusive: unix.F_WRLCK}
 )
 
-func lockOf(in *fuse.LkIn) fsop.Lock {
-	return fsop.Lock{
+// lockOf leaves Samba's tests unmarked. It makes one before each read and write, which a worker's flock must not refuse.
+func lockOf(r *request) fsop.Lock {
+	in, _ := fusedev.Parse[fuse.LkIn](r)
+	lock := fsop.Lock{
 		Owner: in.Owner, Flock: in.LkFlags&fuse.LK_FLOCK != 0, Type: lockTypes[in.Lk.Typ],
 		First: in.Lk.Start, Last: in.Lk.End, PID: in.Lk.Pid,
 	}
+	if !lock.Flock && lock.Type != fsop.Unlocked && (isGanesha(r) || r.Op() != fusedev.Getlk && isSamba(r)) {
+		lock.PID = fsop.GatewayPID
+	}
+	return lock
 }
 
 func (fs *fileSystem) getlk(r *request, _ *node) error {
 	in, _ := fusedev.Parse[fuse.LkIn](r)
-	conflict, err := fs.handle(in.Fh).TestLock(r.Context(), lockOf(in))
+	conflict, err := fs.handle(in.Fh).TestLock(r.Context(), lockOf(r))
+	if conflict.PID == fsop.GatewayPID {
+		conflict.PID = 0
+	}
 	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.FileLock{
 			Start: conflict.First, End: min(conflict.Last, math.MaxInt64), Typ: kernelLockTypes[conflict.Type], Pid: conflict.PID,
@@ -47,7 +56,7 @@ func (fs *fileSystem) getlk(r *request, _ *node) error {
 
 func (fs *fileSystem) setlk(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.LkIn](r)
-	h, lock := fs.handle(in.Fh), lockOf(in)
+	h, lock := fs.handle(in.Fh), lockOf(r)
 	if n.endsExclusion(lock) || lock.Type == fsop.Unlocked && n.unsaved.any.Load() {
 		if err := fs.publishBeforeUnlock(r, n); err != nil {
 			return err

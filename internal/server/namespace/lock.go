@@ -120,7 +120,7 @@ func sameOwner(a, b fsop.Lock) bool {
 }
 
 func conflicts(l, want fsop.Lock) bool {
-	return want.Type != fsop.Unlocked && l.Flock == want.Flock && !sameOwner(l, want) &&
+	return want.Type != fsop.Unlocked && l.Heeds(want) && !sameOwner(l, want) &&
 		l.First <= want.Last && want.First <= l.Last && (l.Type == fsop.Exclusive || want.Type == fsop.Exclusive)
 }
 
@@ -137,6 +137,11 @@ func (t *Txn) setLock(req *Request) (ident.Pos, error) {
 	}
 	if err != nil {
 		return 0, err
+	}
+	if own, err := t.LocksOf(ino, want.Client); err != nil {
+		return 0, err
+	} else if slices.ContainsFunc(own, func(l fsop.Lock) bool { return sameOwner(l, want) && l.PID == fsop.GatewayPID }) {
+		want.PID = fsop.GatewayPID // A client that undoes an abandoned request names no process.
 	}
 	if conflict, err := t.TestLock(ino, want, req.Silent); err != nil {
 		return 0, err

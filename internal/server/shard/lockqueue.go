@@ -32,7 +32,8 @@ func (w *lockWaiter) isOf(lock fsop.Lock) bool {
 
 // wants reports whether the waiter's lock is the same, whoever owns it. An owner's threads have a place for each lock.
 func (w *lockWaiter) wants(lock fsop.Lock) bool {
-	return w.lock.Type == lock.Type && w.lock.Flock == lock.Flock && w.lock.First == lock.First && w.lock.Last == lock.Last
+	return w.lock.Type == lock.Type && w.lock.Flock == lock.Flock && w.lock.First == lock.First && w.lock.Last == lock.Last &&
+		(w.lock.PID == fsop.GatewayPID) == (lock.PID == fsop.GatewayPID)
 }
 
 // lockQueues has each inode's waiters, the earliest first. The owner's mu guards it.
