@@ -35,7 +35,7 @@ A predecessor of 0.3.0 leaves no record, so every offset is in doubt until the m
 
 ## What remains
 
-- A seen call is still believed. It could mislead only if its thread has another write of the same bytes to the same file under way, by AIO or by a linked entry with `O_DIRECT`, while another mount changes the size. That is reasoned, and has not been seen.
+- A seen call is still believed. It could mislead only if its thread has another write to the same file under way, by AIO or by a linked entry with `O_DIRECT`, while another mount changes the size. That is reasoned, and has not been seen.
 - An asynchronous append of over 256 small parts can be refused after its first piece has landed ([A14](bugs/A14-unseen-split-calls.md)).
 - After a fault the range is wide with no rival, so a lone writer can be refused ([A46](bugs/A46-a-lone-writer-is-refused.md)).
 - The mount waits at most 250 ms for the lock before it confirms another mount's change. A starved mount can therefore refuse a call that raced nothing.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -38,10 +39,11 @@ type endRange struct {
 	endRecord
 	record *ledger.Record[endRecord] // It is nil unless the file is open for writing.
 
-	unrivalled  uint64 // No write from before this request needs the range.
-	refused     piece  // If the last write that was refused has another piece, it is this one.
-	passing     bool   // The mount is waiting for the inode's lock.
-	unreachable bool   // The mount's last try could not reach the file, so the range may stay wide.
+	raising     []uint64 // These sizes are on their way to the kernel.
+	unrivalled  uint64   // No write from before this request needs the range.
+	refused     piece    // If the last write that was refused has another piece, it is this one.
+	passing     bool     // The mount is waiting for the inode's lock.
+	unreachable bool     // The mount's last try could not reach the file, so the range may stay wide.
 
 	unseen atomic.Bool   // The file has had a write that is unseen or asynchronous.
 	queued atomic.Uint32 // It is the thread.ID that has last asked for the inode's lock of such a file, until that has had it.
@@ -91,6 +93,16 @@ func (e *endRange) noteSize(size uint64) {
 	e.save()
 }
 
+// beginRaise keeps a size in the range until the kernel has been given it, though the file may shrink meanwhile.
+func (e *endRange) beginRaise(size uint64) (end func()) {
+	e.noteSize(max(size, e.Sizes.least))
+	e.raising = append(e.raising, size)
+	return func() {
+		at := slices.Index(e.raising, size)
+		e.raising = slices.Delete(e.raising, at, at+1)
+	}
+}
+
 // noteRaise comes before the kernel is given a size that the file has not had.
 func (e *endRange) noteRaise(size uint64) {
 	if e.Raised == (bounds{}) {
@@ -116,7 +128,7 @@ func (e *endRange) narrow(unique, size uint64, mayBeLess, mayBeMore bool, nextPi
 	if !mayBeLess {
 		e.Sizes.least = size
 	}
-	if !mayBeMore {
+	if !mayBeMore && (len(e.raising) == 0 || slices.Max(e.raising) <= size) {
 		e.Sizes.most, e.Raised = size, bounds{}
 	}
 	if e.Since, e.refused = max(e.Since, unique), (piece{}); nextPiece > 0 && !e.has(nextPiece) {

@@ -1,6 +1,9 @@
 package mount
 
 import (
+	"os"
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -13,7 +16,15 @@ var RuleNoStagedLapse = rule.Declare("only a lapse raises a size past the file's
 
 const AfterLapse = "after a lapse"
 
+// AtRaise is the gate before each raise of the kernel's size, with the name "file".
+const AtRaise = "raise"
+
 func init() {
+	beforeRaising = func() {
+		for !RuleNoGates.Kept() && isShut(GatePath(os.Args[1], AtRaise, "file")) {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	fsync, write := operations[fusedev.Fsync], operations[fusedev.Write]
 	operations[fusedev.Fsync] = func(fs *fileSystem, r *request, n *node) error {
 		if !RuleNoStagedLapse.Kept() {

@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -105,6 +106,64 @@ func TestAWriteThatHasLetGoOfTheLockKeepsItsOldEnd(t *testing.T) {
 			t.Errorf("after %s, the write gave %v and left %q", name, err, a.content(name))
 		}
 	}
+}
+
+// The write has let go of the inode's lock in the same way, and its thread is asleep in a call that writes to a full pipe.
+func TestAWriteAtAnOldEndIsNotTakenForALaterCall(t *testing.T) {
+	devtest.NeedLinux(t, 6, 18) // An older one may wait within io_submit, unless the descriptor has O_DIRECT.
+	needAsync(t)
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleNoStagedLapse)
+	source, err := os.Open(os.Args[0])
+	must(t, err)
+	defer source.Close()
+	for name, later := range map[string]func(pipe int) (int, error){
+		"write":    func(pipe int) (int, error) { return unix.Write(pipe, []byte("log")) },
+		"sendfile": func(pipe int) (int, error) { return unix.Sendfile(pipe, int(source.Fd()), nil, 3) },
+	} {
+		a.write(name, "old")
+		log := b.open(name, os.O_WRONLY)
+		must(t, log.Sync())
+		var pipe [2]int
+		must(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+		room, err := unix.FcntlInt(uintptr(pipe[1]), unix.F_GETPIPE_SZ, 0)
+		must(t, err)
+		_, err = unix.Write(pipe[1], make([]byte, room))
+		must(t, err)
+		finish := b.heldUp(mount.AtWrite, "3", func() error {
+			defer unix.Close(pipe[1])
+			await, err := submitAIO(asyncCall{fd: log.Fd(), buffer: []byte("OWN"), offset: 3})
+			if err != nil {
+				return err
+			}
+			var reaper errgroup.Group
+			reaper.Go(func() error { _, err := await(); return errors.Join(err, unix.Close(pipe[0])) })
+			_, _ = repeated(func() (int, error) { return later(pipe[1]) }) // It ends with EPIPE.
+			return reaper.Wait()
+		})
+		writeAt(t, a.open(name, os.O_WRONLY), 3, "new")
+		if err := finish(); !errors.Is(err, unix.EINTR) || string(a.content(name)) != "oldnew" {
+			t.Errorf("beside %s, the write gave %v and left %q", name, err, a.content(name))
+		}
+	}
+}
+
+// The mount gives up waiting for the thread that is to raise the kernel's size, so the append begins at the old end.
+func TestAnUnseenAppendBeforeALateRaiseOverwritesNothing(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.write("log", "old")
+	call := asyncCall{fd: b.open("log", os.O_WRONLY).Fd(), buffer: []byte("OWN"), flags: unix.RWF_APPEND}
+	add := func() (int, error) { return asyncWays["io_uring"].do(call) }
+	gate := mount.GatePath(b.dir, mount.AtRaise, "file")
+	must(t, os.WriteFile(gate, nil, 0o644))
+	t.Cleanup(func() { _ = os.Remove(gate) })
+	writeAt(t, a.open("log", os.O_WRONLY), 3, "new")
+	_, err := add()
+	if must(t, os.Remove(gate)); errors.Is(err, unix.EINTR) {
+		_, err = repeated(add)
+	}
+	must(t, err)
+	a.wantContent("log", "oldnewOWN")
 }
 
 // Each write is under way when the serving process dies. Only the ledger says which of them may be an append.

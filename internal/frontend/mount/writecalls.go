@@ -55,7 +55,7 @@ func (w *writeRequest) call() (writeCall, error) {
 	if unseen == nil {
 		seen = slices.DeleteFunc(w.Thread().Transfers(call), func(t thread.Transfer) bool { return !t.Writes })
 	}
-	isPlain := unseen == nil && call.Splices() && !w.mayBeLinked() || unseen != nil && w.Thread().IsKernels()
+	isPlain := unseen == nil && w.isSplicedBy(call) || unseen != nil && w.Thread().IsKernels()
 	n.mu.Lock()
 	mayFollow := w.hasAppendFlag() || offset > n.ends.Sizes.least && !isPlain
 	if n.mu.Unlock(); mayFollow && (len(seen) == 0 || seen[0].Async || w.mayBeLinked()) {
@@ -113,7 +113,7 @@ func (w *writeRequest) fit(t *thread.Transfer, seen []thread.Transfer, extends, 
 	// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
 	switch {
 	case !t.Async && !w.mayBeLinked() && c.appends == w.hasAppendFlag():
-		fits = extends || mayBeEnd || c.appends || w.liesIn(t)
+		fits = extends || c.appends || w.liesIn(t)
 	case !c.appends && t.Async && !w.hasAppendFlag():
 		isSplit := w.length() < t.Length() && t.Length() <= fusedev.MaxIO
 		fits = isSplit && w.liesIn(t) && (!mayBeEnd || w.isPlainIn(seen))
@@ -142,6 +142,12 @@ func (w *writeRequest) offsetOf(t *thread.Transfer) (offset uint64, isOfFile boo
 func (w *writeRequest) isOfFile(t *thread.Transfer) bool {
 	_, ok := w.offsetOf(t)
 	return ok
+}
+
+// isSplicedBy reports whether the request belongs to a call that copies between descriptors, which takes no flag that appends.
+func (w *writeRequest) isSplicedBy(call thread.Call) bool {
+	target, splices := w.Thread().SpliceTarget(call)
+	return splices && !w.mayBeLinked() && w.isOfFile(&target)
 }
 
 // liesIn reports whether the request may be the whole or a piece of a transfer that does not append.

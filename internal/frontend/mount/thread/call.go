@@ -115,9 +115,12 @@ func (id ID) TruncatesTo(ctx context.Context, device, ino, size uint64) bool {
 	return ok
 }
 
-// Splices reports whether the call is known to copy between descriptors, which takes no flag that appends.
-func (c Call) Splices() bool {
-	return !c.narrow && (c.number == unix.SYS_SENDFILE || c.number == unix.SYS_SPLICE || c.number == unix.SYS_COPY_FILE_RANGE)
+// SpliceTarget returns a transfer with just the descriptor that is written to, if a thread's call is known to copy between two.
+func (id ID) SpliceTarget(c Call) (_ Transfer, splices bool) {
+	if c.number == unix.SYS_SENDFILE {
+		return Transfer{thread: id, fd: uint32(c.args[0])}, !c.narrow
+	}
+	return Transfer{thread: id, fd: uint32(c.args[2])}, !c.narrow && (c.number == unix.SYS_SPLICE || c.number == unix.SYS_COPY_FILE_RANGE)
 }
 
 // OpensByHandle reports whether a thread that waits for an open is known to have come by a file handle. The kernel's own
