@@ -15,11 +15,14 @@ the owner first pings the sender, and a dead one never answers (`server/shard/co
 
 A change passes once it has been confirmed, or clients nearer to the owner could starve it. We passed over a position in each change, which would need a new field and a gate.
 
-**Left.** The change can still land before the rerun's. It can land after it if the two touch different things, as a removal of a name and a rewrite in place do, or if the shard has moved in between.
-So can a rename onto a name in another shard, and a change whose sender dies between its confirmation and its record.
+The first version compared only like with like, on one owner. So a late removal still took a file that the rerun had rewritten in place. A removal or a rename now counts as a change of its files too.
+Where the owner cannot know, it asks the sender: if such a file or its name lies in another shard, and if the sender has not been heard since the shard came to this owner.
+
+**Left.** The change can still land before the rerun's first change, so a rerun that has only looked may have seen the older state. It can land after it if its sender dies between its confirmation and its record,
+and a late `rmdir` or a folder's rename takes no notice of work inside the folder. That a last message lands at all cannot be prevented: whatever sign of life the owner asks for, the sender can die just after giving it.
 
 **Test.** `mount.TestAKilledServiceLetsNoCallerGoBeforeItsChangeIsOver` passes. `TestAKilledMountLetsNoCallerGoBeforeItsChangeIsOver` has no manager, and is expected to fail.
 
-`simulation.TestCallsThatAreOverNeedTheirRules` has a dead client's write and its removal arrive after a rerun's change, with and without the rule.
+`simulation.TestCallsThatAreOverNeedTheirRules` has a dead client's write, removal and rename arrive after a rerun's change, also across shards and after a move, with and without the rule.
 
-**Cost.** A change that another client's has overtaken takes one more round trip, and is planned twice. Each shard has 127 places for these notes, so unrelated changes sometimes pay too. This was reasoned, and not timed.
+**Cost.** A change that another client's has overtaken takes one more round trip, and is planned twice. So does each rename of a file across shards, and each removal of a file that lies in another shard than its name. Each shard has 127 places for these notes, so unrelated changes sometimes pay too. This was reasoned, and not timed.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -260,7 +261,8 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}
 			if err == nil && outcome.Errno == 0 {
-				err = o.commits.TakeTurn(ctx, req.Ticket.Client, targetsOf(req.Change), m.confirmed || req.LeaseWrites != nil)
+				targets := append(targetsOf(req.Change), unnamedBy(req.Change, t, outcome.Plan)...)
+				err = o.commits.TakeTurn(ctx, req.Ticket.Client, targets, m.confirmed || req.LeaseWrites != nil)
 			}
 			if m.answer = nil; err == nil && outcome.Plan == nil && outcome.Errno == 0 {
 				m.answer, m.alone = &outcome.Answer, req.LeaseWrites == nil && !req.Background
@@ -309,6 +311,26 @@ func targetsOf(c *fsop.Change) []fsop.Key {
 		return names
 	}
 	return []fsop.Key{fsop.AttrKey(c.Subject())}
+}
+
+// unnamedBy returns the files from which a change takes a name, since a rerun may be rewriting one in place. For a plan that
+// spans shards it also returns their directories, if those are another shard's.
+func unnamedBy(c *fsop.Change, t *namespace.Txn, plan *namespace.Plan) (keys []fsop.Key) {
+	if c.Remove == nil && c.Rename == nil {
+		return nil
+	} else if plan == nil {
+		return slices.DeleteFunc(slices.Clone(t.Outdated), func(key fsop.Key) bool {
+			return key.Kind != fsop.KindAttr || key.Ino == c.Subject() || c.Rename != nil && key.Ino == c.Rename.NewDir
+		})
+	}
+	for _, step := range plan.Steps {
+		if e := step.Entry; e != nil && e.Was.Ino != 0 && e.Was.Type != syscall.S_IFDIR {
+			if keys = append(keys, fsop.AttrKey(e.Was.Ino)); step.Ino.Shard() != c.Subject().Shard() {
+				keys = append(keys, fsop.AttrKey(step.Ino))
+			}
+		}
+	}
+	return keys
 }
 
 // refuse answers a change with the errno that another shard gave.

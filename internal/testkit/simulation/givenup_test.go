@@ -60,6 +60,22 @@ func (w world) diesWhileSending(change func(context.Context) error) {
 	delay(time.Hour)
 }
 
+// removeLate has the dead writer's removal of "f" arrive after a rerun has written to that file.
+func (w world) removeLate(writer *fsclient.Client, dir ident.Ino, f *file, meanwhile func()) error {
+	rerun := w.client("rerun")
+	w.diesWhileSending(func(ctx context.Context) error { return writer.Remove(ctx, root, fsop.Remove{Dir: dir, Name: "f"}) })
+	written := make(chan error, 1)
+	go func() { written <- f.append(w.ctx, rerun, 100) }() // Its answer may wait for the writer's lease to end.
+	time.Sleep(50 * time.Millisecond)
+	meanwhile()
+	w.must(<-written)
+	time.Sleep(fsop.OverAfter)
+	if w.lookup(rerun, dir, "f") == 0 {
+		return errors.New("the rerun's file is gone")
+	}
+	return nil
+}
+
 // stallDisks has the next sync of each journal outlast a call that is given up.
 func (w world) stallDisks() {
 	setLatency := func(latency time.Duration) {
@@ -107,6 +123,41 @@ func TestCallsThatAreOverNeedTheirRules(t *testing.T) {
 			}
 			time.Sleep(fsop.OverAfter)
 			if w.lookup(rerun, ident.Root, "f") == 0 {
+				return errors.New("the rerun's file is gone")
+			}
+			return nil
+		}},
+
+		{"dead client's removal arrives after a rewrite in place", commit.RuleConfirmOvertaken, func(w world, writer *fsclient.Client, f *file) error {
+			return w.removeLate(writer, ident.Root, f, func() {})
+		}},
+
+		{"dead client's removal arrives after a rewrite in another shard", commit.RuleConfirmOvertaken, func(w world, writer *fsclient.Client, f *file) error {
+			dir := w.dirApart(writer, ident.Root, "dir", ident.Root)
+			w.must(writer.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "f", NewDir: dir, NewName: "f"}))
+			return w.removeLate(writer, dir, f, func() {})
+		}},
+
+		{"dead client's removal arrives after its shard has moved", commit.RuleConfirmOvertaken, func(w world, writer *fsclient.Client, f *file) error {
+			handOff := func() {
+				for w.handOff() != nil && w.ctx.Err() == nil { // The last one may not be over.
+					time.Sleep(10 * time.Millisecond)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			handOff() // From now on the shard goes to and fro between two nodes.
+			w.must(f.append(w.ctx, writer, 1))
+			return w.removeLate(writer, ident.Root, f, func() { handOff(); handOff() })
+		}},
+
+		{"dead client's rename arrives after a publication in another shard", commit.RuleConfirmOvertaken, func(w world, writer *fsclient.Client, _ *file) error {
+			dir, rerun := w.dirApart(writer, ident.Root, "dir", ident.Root), w.client("rerun")
+			w.diesWhileSending(func(ctx context.Context) error {
+				return writer.Rename(ctx, root, fsop.Rename{Dir: ident.Root, Name: "f", NewDir: dir, NewName: "f"})
+			})
+			published := w.newFile(rerun, dir, "f", 100)
+			time.Sleep(fsop.OverAfter)
+			if w.lookup(rerun, dir, "f") != published.ino {
 				return errors.New("the rerun's file is gone")
 			}
 			return nil

@@ -27,15 +27,24 @@ func (l *lastChanges) placeOf(key fsop.Key) uint64 {
 	return (uint64(key.Ino) + uint64(key.Name)) % uint64(len(l))
 }
 
+// forget is for a new owner, which must take anything for changed until now.
+func (l *lastChanges) forget(now clock.Instant) {
+	for i := range l {
+		l[i].at, l[i].otherAt = now, now
+	}
+}
+
 // TakeTurn notes that a client is about to change some inodes or names, or fails with ErrOvertaken. A caller that has just
-// answered wire.Confirm always passes, or busier clients could starve it. Call it from a proposal's Build.
+// answered wire.Confirm always passes, or busier clients could starve it. Any other is taken for overtaken at another shard's
+// inode. Call it from a proposal's Build.
 func (p *Pipeline) TakeTurn(ctx context.Context, client ident.Client, keys []fsop.Key, confirmed bool) error {
 	for _, key := range keys {
 		last := p.lastChanges[p.lastChanges.placeOf(key)]
 		if last.by != client {
 			last.otherAt = last.at
 		}
-		if !confirmed && last.otherAt != 0 && !wire.HeardSince(ctx, last.otherAt) && RuleConfirmOvertaken.Kept() {
+		isUnknown := key.Kind == fsop.KindAttr && key.Ino.Shard() != p.shard
+		if !confirmed && (isUnknown || !wire.HeardSince(ctx, last.otherAt)) && RuleConfirmOvertaken.Kept() {
 			return ErrOvertaken
 		}
 	}

@@ -147,6 +147,7 @@ func New(o Options) *Pipeline {
 // The caller holds the lock.
 func (p *Pipeline) Start(log Log, summary namespace.Summary) {
 	p.log, p.summary, p.last = log, summary, log.Last()
+	p.lastChanges.forget(p.clock.Now())
 }
 
 // Last returns the position of the newest record, visible or not. The caller holds the lock.
