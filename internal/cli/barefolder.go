@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
@@ -21,16 +22,26 @@ const immutableFlag = 0x10
 type protection bool
 
 const (
-	// byDefault leaves alone a folder that has files, since it may have been named by mistake. It also leaves a temporary one removable.
+	// byDefault refuses a folder that has files, since it may have been named by mistake. It also leaves a temporary one removable.
 	byDefault protection = false
 	asked     protection = true
 )
 
-// protectOrWarn goes on after a failure, since a worker is safer with its mount than without.
-func protectOrWarn(dir string, how protection) {
-	if err := protectFolder(dir, how); err != nil && isFirstProcess() {
-		fmt.Fprintf(os.Stderr, "shoal: jobs can write to the local disk at %s while it is not mounted: %v\n", dir, err)
+var errHasFiles = errors.New("empty it, or give --protect-folder to make all that is in it immutable, or --protect-folder=false to leave it writable")
+
+// protectOrWarn fails only for a folder with files, whose user must choose. It goes on after any other failure, since a worker
+// is safer with its mount than without. So it does where jobs may be waiting for a dead mount to be covered.
+func protectOrWarn(dir string, how protection) error {
+	err := protectFolder(dir, how)
+	if err == nil || !isFirstProcess() {
+		return nil
 	}
+	err = fmt.Errorf("jobs can write to the local disk at %s while it is not mounted: %w", dir, err)
+	if top := fusedev.TopMount(realPath(dir)); errors.Is(err, errHasFiles) && (top == nil || top.FSType != mount.Type) {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "shoal:", err)
+	return nil
 }
 
 // protectFolder makes the local folder beneath a mount point immutable, so that not even root can make a file there while
@@ -50,7 +61,7 @@ func protectFolder(dir string, how protection) error {
 	names, err := folder.Readdirnames(1)
 	switch empty := errors.Is(err, io.EOF); {
 	case !empty && how == byDefault:
-		return errors.Join(err, fmt.Errorf("the local folder has %q: empty it, or give --protect-folder", names))
+		return errors.Join(err, fmt.Errorf("the local folder has %q: %w", names, errHasFiles))
 	case how == byDefault && (os.Geteuid() != 0 || isTemporary(realPath(dir))):
 		return makeReadOnly(folder)
 	case !empty && isFirstProcess():

@@ -45,7 +45,9 @@ func helperArgs(args []string) ([]string, error) {
 		translated = append(translated, "--keep-trying", "--protect-folder=false")
 		// The protection comes here, before anything that can fail. A server does it too, so that `shoal remount` protects an older mount.
 		if !*fake && !slices.Contains(*options, "protect-folder=false") {
-			protectOrWarn(dir, asked)
+			if err := protectOrWarn(dir, asked); err != nil {
+				return nil, err
+			}
 		}
 	}
 	known := mountCommand().Flags()

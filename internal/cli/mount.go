@@ -55,7 +55,9 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 				o.Client.GoOnAfter, _ = cmd.Flags().GetDuration(timeoutFlag) // The flag exists.
 			}
 			if protect && isFirstProcess() && d.tetherPath == "" {
-				protectOrWarn(args[0], protection(cmd.Flags().Changed(protectFlag)))
+				if err := protectOrWarn(args[0], protection(cmd.Flags().Changed(protectFlag))); err != nil {
+					return err
+				}
 			}
 			link, err := keeper.Inherit()
 			switch {

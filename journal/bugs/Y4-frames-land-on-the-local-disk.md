@@ -1,4 +1,4 @@
-# Y4: after a mount by hand had ended, frames went to the worker's own disk (open in part)
+# Y4: after a mount by hand had ended, frames went to the worker's own disk
 
 **Found by** a reviewer of the documents, a model. X4 is the same for a folder that was not empty.
 
@@ -10,6 +10,7 @@
 
 **Cost.** After a mount by root outside the temporary folders, `rmdir` needs `chattr -i` first. Any other mount point loses its write permission.
 
-**What is open.** A mount by hand on a folder that has files only warns, so jobs can still write there once it has ended. Such a folder may have been named by mistake, and protection would make all that is in it immutable.
+**A folder that has files** at first got only a warning. It may have been named by mistake, so the mount must not make all of it immutable, nor even take its write permission, which would break `/tmp`.
+The mount is now refused until its user empties the folder, or gives `--protect-folder` with either value. A script that mounts over files must thus choose. Over a dead mount of Shoal it still only warns, since that choice has been made, and jobs are waiting.
 
-**Test.** `cli.TestScripts/fstab`, and for the open part `mount.TestAMountByHandProtectsAFolderThatHasFiles`, marked as expected to fail.
+**Test.** `cli.TestScripts/fstab`.

@@ -146,13 +146,29 @@ func (t *tickets) isRepeated(ctx context.Context) bool {
 	return t.inherited[r]
 }
 
-// CheckRepeat is for a call that reads the bytes which it is about to write. It fails with EIO if a predecessor has sent
-// another number of them, since either write might then be the one that is made.
-func (c *Client) CheckRepeat(ctx context.Context, length int) error {
-	if r, _ := ctx.Value(receiptKey{}).(*Receipt); c.tickets.isRepeated(ctx) && r.length != uint32(length) {
-		return syscall.EIO
+// SettleRepeat is for a call that reads the bytes which it is about to write. If a predecessor has sent another number of them,
+// the two writes cannot share a ticket. So it withdraws the first, or returns it if it has been made.
+func (c *Client) SettleRepeat(ctx context.Context, length int) (Written, error) {
+	r, _ := ctx.Value(receiptKey{}).(*Receipt)
+	if !c.tickets.isRepeated(ctx) || r.length == uint32(length) {
+		return Written{}, nil
 	}
-	return nil
+	if r.state.Load() == issued {
+		d := &delivery{client: c, shard: r.subject.Shard(), since: ident.Pos(r.since.Load())}
+		inquiry := fsop.Inquiry{Shard: d.shard, Withdraw: true}
+		decodeFrom(r.ticket[:], &inquiry.Ticket)
+		result, answered := d.inquireOfOwner(ctx, inquiry)
+		if !answered || result == nil && c.clock.Now().Sub(r.sent) >= fsop.KeepRepliesFor {
+			return Written{}, syscall.EIO
+		} else if result == nil {
+			c.Discard(r)
+			return Written{}, nil
+		}
+		r.settle(result, nil)
+		c.tickets.slots.release(d.shard, inquiry.Ticket.Slot)
+	}
+	result, err := c.recordedResult(ctx, r)
+	return Written{Bytes: int(r.length), End: result.Offset + uint64(r.length), Attr: result.Attr}, err
 }
 
 // issue is called before the change is first sent.

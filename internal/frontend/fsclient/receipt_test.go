@@ -26,7 +26,8 @@ func asLeft(r *fsclient.Receipt) *fsclient.Receipt {
 }
 
 // afterRepeatedAppends has a process die at each stage of an append, and returns what its successors make of the file.
-func afterRepeatedAppends(ctx context.Context, p pair) string {
+// Each of them has some more bytes to append.
+func afterRepeatedAppends(ctx context.Context, p pair, more string) string {
 	f, secret := p.create(ctx, "log", nil), wire.Secret{1}
 	start := func(name string, left *fsclient.Predecessor) *fsclient.Client {
 		return must(p.cluster.ClientWith(ctx, name, fsclient.Options{Zone: "a", Secret: secret, Predecessor: left}))
@@ -65,7 +66,10 @@ func afterRepeatedAppends(ctx context.Context, p pair) string {
 		must(client.SetAttr(ctx, root, fsop.SetAttr{Ino: f.Ino(), MtimeNow: true}))
 		_, err := client.Create(fsclient.WithReceipt(ctx, left), root, fsop.Create{Dir: ident.Root, Name: "log", Mode: syscall.S_IFREG})
 		p.want(err, syscall.EEXIST)
-		written := must(client.Open(f.Ino()).Append(fsclient.WithReceipt(ctx, left), root, []byte(stage.data)))
+		written := must(client.SettleRepeat(fsclient.WithReceipt(ctx, left), len(stage.data+more)))
+		if written.Bytes == 0 {
+			written = must(client.Open(f.Ino()).Append(fsclient.WithReceipt(ctx, left), root, []byte(stage.data+more)))
+		}
 		client.Discard(left)
 		if size := len(readAll(ctx, f, 20)); written.End != uint64(size) {
 			p.Errorf("the append of %q ended at %d in a file of %d bytes", stage.data, written.End, size)
@@ -76,7 +80,15 @@ func afterRepeatedAppends(ctx context.Context, p pair) string {
 
 func TestASuccessorRepeatsAChangeWithoutMakingItTwice(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
-		if got := afterRepeatedAppends(ctx, p); got != "-a-b-c" {
+		if got := afterRepeatedAppends(ctx, p, ""); got != "-a-b-c" {
+			p.Errorf("the file holds %q", got)
+		}
+	})
+}
+
+func TestASuccessorWritesOtherBytesOnlyIfTheFirstWereNotWritten(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		if got := afterRepeatedAppends(ctx, p, "+"); got != "-a-b-c+" {
 			p.Errorf("the file holds %q", got)
 		}
 	})
@@ -85,7 +97,7 @@ func TestASuccessorRepeatsAChangeWithoutMakingItTwice(t *testing.T) {
 func TestWithoutReceiptsARepeatedChangeIsMadeTwice(t *testing.T) {
 	defer fsclient.RuleReceipt.Omit()()
 	inPair(t, func(ctx context.Context, p pair) {
-		if got := afterRepeatedAppends(ctx, p); !strings.HasPrefix(got, "-aa-bb") {
+		if got := afterRepeatedAppends(ctx, p, ""); !strings.HasPrefix(got, "-aa-bb") {
 			p.Errorf("the file holds %q", got)
 		}
 	})

@@ -60,16 +60,3 @@ func TestAMountThatCannotReachItselfFollowsAMove(t *testing.T) {
 	must(t, a.rename("old/shot", "new/shot"))
 	must(t, unix.Fstatat(int(inside.Fd()), "../shot", new(unix.Stat_t), 0))
 }
-
-func TestAMountByHandProtectsAFolderThatHasFiles(t *testing.T) {
-	knownbug.Open(t, "Y4", "<nil>, want permission denied")
-	needRoot(t)
-	needCluster(t)
-	bare := folder{t: t, root: openTempDir(t)}
-	bare.write("leftover", "")
-	must(t, exec.Command(program, "mount", bare.root, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
-		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", cluster.CredentialFile(creds.Client)).Run())
-	must(t, unix.Unmount(bare.root, unix.MNT_DETACH))
-	local := int(bare.open(".", unix.O_PATH).Fd())
-	wantError(t, as(present, present, nil, func() error { return unix.Mkdirat(local, "frames", 0o755) }), os.ErrPermission)
-}

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -28,19 +30,24 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 	if err != nil {
 		return err
 	}
-	if err := fs.client.CheckRepeat(r.Context(), len(data)); err != nil {
+	earlier, err := fs.client.SettleRepeat(r.Context(), len(data))
+	if err != nil {
 		return err
 	}
-	if len(data) > 0 {
+	count := cmp.Or(earlier.Bytes, len(data))
+	if count > 0 {
 		to.node.changers.addAnyone()
-		change := fileChange{bytes: true, resizes: true, reach: in.OffOut + uint64(len(data)), locked: true}
+		change := fileChange{bytes: true, resizes: true, reach: in.OffOut + uint64(count), locked: true}
 		if _, err := fs.changeFile(r, to.node, change, func() (fsop.Attr, error) {
+			if earlier.Bytes > 0 {
+				return earlier.Attr, nil
+			}
 			written, err := to.Write(r.Context(), userOf(r), data, in.OffOut)
 			return written.Attr, err
 		}); err != nil {
 			return err
 		}
 	}
-	r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(len(data))}))
+	r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(count)}))
 	return nil
 }

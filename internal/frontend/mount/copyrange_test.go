@@ -9,7 +9,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
@@ -57,7 +56,6 @@ func TestACopyShowsInMappingsOfItsTarget(t *testing.T) {
 
 // The crash must come before the late reply.
 func TestACopyOfAShrinkingFileOutlivesTheServingProcess(t *testing.T) {
-	knownbug.OnRequest(t, "W3")
 	a, b := withKeeper(t, mount.RulePromptReplies)
 	if allowsStores(t) {
 		t.Skip("the kernel copies by itself where mappings can be written")
