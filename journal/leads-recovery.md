@@ -12,11 +12,12 @@ These were suspected of 0.4.0.
 | A salvage names a sound file whose shared layer has moved | Reproduced by `namespace.TestASharedLayerThatHasMovedIsNotInItsOldPack`, and fixed. It still names no snapshot that needs a missing pack. |
 | A tree from a stopped bucket claims the old tree's last backup | Reproduced by `restore.TestEachFieldOfTheConfigurationHasAFate`, and fixed. |
 | A salvage without a shard's newest checkpoint undoes immutability that kernels rely on | Not staged, and not prevented. The report now says to mount each worker again. |
-| Seed 4,000,175 gives a time that is too early | [J25](bugs/J25-a-salvages-time-is-far-too-early.md) explains it. It was not run again. |
-| A flushed file with two names is lost in a salvage | Not repeated. Only the disaster seeds were run, since the steps were not kept. |
-| A listing's later page is falsely empty twice, and hides a checkpoint from a salvage | Not staged. By the code, the watermarks then make the salvage report the missing checkpoint. |
-| `status` says that programs get EIO while none does | Not staged. It counts the nodes' failed reads, and not the programs'. |
+| Seed 4,000,175 gives a time that is too early | [J25](bugs/J25-a-salvages-time-is-far-too-early.md) explains it. Run again, it still fails the check of closeness, and its time is true. |
+| A flushed file with two names is lost in a salvage | The steps were not kept. A second way to that loss was reproduced, as [X1](bugs/X1-a-purge-forgets-a-files-oldest-names.md). |
+| A listing's later page is falsely empty twice, and hides a checkpoint from a salvage | Refuted while the watermarks or the configuration are left, by `fsck.TestASalvageNoticesACheckpointThatEveryListingHides`. |
+| `status` says that programs get EIO while none does | Not staged. It counts the nodes' failed reads, and not the programs'. It now says that they may. |
 | A prune takes an expired run that it cannot read for a deleted one | Not staged. By the code, its packs then stay, which only wastes room. |
 | A backup holds names and bytes that its snapshot does not | True by design, since it sends whole objects. A restored tree has no name for them. |
-| A node of 0.3.0 wakes after finalizing, or a command of 0.3.0 calls off `finalize --after` | Not tried. |
-| A living owner waits for a salvage once its other two volumes are declared lost | Not tried. [The reason](living-owner.md) stands. |
+| A node of 0.3.0 wakes after finalizing, or a command of 0.3.0 calls off `finalize --after` | Not tried. What that node does is in the released program, which no fix can change. |
+| A backup is copied over a bucket, and `history/` is deleted too | Not staged. That deletes the only evidence, and [the procedure is withdrawn](restore.md). |
+| A living owner waits for a salvage once its other two volumes are declared lost | Not repeated. In three simulated runs both were declared lost 40 ms after their deaths, and a write went on within 4.3 s with no salvage. |

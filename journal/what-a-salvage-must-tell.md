@@ -56,7 +56,7 @@ A replaced file has no name, and may be about to get one. So each file that the 
 ## A purge that asked only the last name
 A tester once lost a flushed, hard-linked file in a salvage, and could not repeat it. Working out where a note would fail showed a way. A program links a file into a backup folder, renames the new
 version over it, and removes the backup. The purge waited only for the shard of the last name. The first name's shard could still go back to before the rename, and then led to nothing.
-A test did that at the first try. An inode now remembers the last 16 other shards on which it has lost a name, and its purge waits for each.
+A test did that at the first try. An inode now remembers [all](bugs/X1-a-purge-forgets-a-files-oldest-names.md) the other shards on which it has lost a name, and its purge waits for each.
 
 ## Who waits in `close`
 Making every `close` wait for a lease would stop each child that closes what it has inherited. So a mount keeps, for each file that is open for writing, the lock owners of those who have written or truncated it.

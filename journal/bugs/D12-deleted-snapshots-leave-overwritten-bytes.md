@@ -7,7 +7,7 @@
 **Cause.** Each version became a layer. Only a later flush of the chunk weighed what the layers cover, and compaction counts a covered base as live.
 
 **Fix.** When marks are removed, the owner writes afresh each chunk that has lost a past version, shares nothing any more, and stores over an eighth more than its length. The chunk keeps its version, so no cache is outdated.
-The list of those chunks is in memory. If the shard moves or the bucket fails just then, they stay as they were. So does the chunk of a clone that has never been written, and one that is mostly a hole.
+[D17](D17-a-failover-forgets-covered-chunks.md) covers a failover just then. The chunk of a clone that has never been written stays as it was, and so does one that is mostly a hole.
 
 **Cost.** Each such chunk is read and uploaded once more. That is at most eight times the bytes which it frees.
 

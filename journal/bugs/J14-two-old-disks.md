@@ -31,9 +31,11 @@ With the bucket up, the unseen loss is of the last 3 s or so before the crash. W
 | --- | --- |
 | A segment for which no replica vouches waits for a salvage | The marked test passes. Every power cut then strands the shard, and `journal.TestEveryNodeRestarts` fails |
 | A record is committed only on all three replicas | The marked test's write is never acknowledged, so it is not lost. But one replica that lags or hangs stops its shards, and `simulation.TestWritesGoOnWhenTheFullJournalDisksOfOneZoneHang` fails. Old copies of all three disks would still go unseen |
+| A third witness: a record is committed once the third replica has it, or the bucket has its position | The marked test passes, and so do the two tests that the other designs failed. But `simulation.TestFailoverDoesNotWaitForTheBucket` fails in four cases of five, since the write never returns |
 
-A third design would wait for the third replica or the bucket, whichever is first to store the position. It was not built. With one zone down every write would wait for a PUT, and with the bucket down too it would wait for good.
-So it would end [failover without the bucket](../dormant-successors.md), by the argument above.
+In that third design, an owner gave the last replica 20 ms. It then put the position in an object for the segment, which a takeover read beside the watermarks.
+It lets writes stop only while the bucket and a replica are both down. But 0.4.0 promises [failover without the bucket](../dormant-successors.md), so it would trade a restore from disk snapshots, which the manual forbids, for a stall after one ordinary crash in an outage.
+With one zone down, every write would also wait for a PUT. We did not keep it.
 
 **Tests.** `simulation.TestDisksThatGoBackBySecondsStopTheShard`, which also runs without the rule. So does `simulation.TestAClientThatOutlivesOldDisksStopsTheShard`. `simulation.TestASuccessorOfAClientThatOutlivesOldDisksStopsTheShard` runs with and without the inherited positions. The simulator's clients outlive its power cuts, so a false alarm would strand a shard and fail the seed. Its seeds end by putting two zones' disks back. `journal.TestOldCopiesOfBothHoldersDisksAreNoticed` shows what is left, and is marked as expected to fail.
 

@@ -1,6 +1,6 @@
 # L26: a cut-off worker's open file is purged if its shard keeps too much for silent clients
 
-Admitted in the manual, and left by the fix of [L3](L3-open-files-purged-after-a-failover.md). Shown in a simulated cluster by a developer of the tier, a model. **It is open.**
+Admitted in the manual, and left by the fix of [L3](L3-open-files-purged-after-a-failover.md). Shown in a simulated cluster by a developer of the tier, a model. **It is open** for a file that its owner does not know to be open.
 
 ## How it shows
 
@@ -10,15 +10,16 @@ A worker has a file of 17 GiB open and is cut off. Another removes the file, and
 
 A shard keeps at most 16 GiB for silent clients, or a sixteenth of its live bytes, and counts each file as at least 1 MiB. It notes a file that a client has named as open under the same key as one that it has only looked at, so the bound cannot spare the first kind.
 
-## What might fix it
+## The fix
 
-Neither was built.
+An owner remembers each client's lists of open files for a minute, and the last ones of a silent client for a day. A file in those stays even past the bound, and takes no room from the others.
+That costs about 24 bytes of memory for each open file. A dead worker can keep all that it had open for a day.
 
-| Option | The difficulty |
-| --- | --- |
-| A second key for files that a client has named, outside the bound | Nothing clears a key at `close`, so it would keep all that a dead worker ever had open for long. A file that was opened just before the cut has not been named yet |
-| Bound only the number of files | One dead worker could keep terabytes for a day, and an `rm -r` would still use the number up |
+## What is left
+
+A client names a file only once that has been open for 20 to 40 s, and the lists do not move with a shard. For any other file the bound holds.
+Lifting it would let one dead worker keep all that it has ever looked at, which can be terabytes.
 
 ## Tests
 
-`TestALargeOpenFileOutlastsACutOfFiveMinutes` is expected to fail.
+`TestALargeOpenFileOutlastsACutOfFiveMinutes` was the marked test. `TestALargeFileThatHasJustBeenOpenedOutlastsACut` is expected to fail.

@@ -1,4 +1,4 @@
-# `fsck --repair` gives up while names keep changing (open)
+# `fsck --repair` gave up while names kept changing
 
 **Found by** a model, as a lead in the operator's tools.
 
@@ -6,8 +6,9 @@
 
 **Cause.** An inode is judged only if its names stand still while every shard is searched for them, and overload makes that search long. The repair fails if one inode is in doubt in each of six rounds.
 
-**Fix.** None was built. More rounds do not help a file that is really wrong and never rests, and passing it could lose the file. The repair would have to hold back changes to that inode's names during the search, which needs a new request, and a way to end the hold if the command dies.
+**Fix.** Once an inode has been in doubt for three rounds, the repair has its owner hold back changes to its names for the next. The hold is a time in the inode, so it outlasts a failover. The repair renews it every second, and it lapses after 5 s.
+Nothing rests on it for safety, since the repair still checks that the names have stood still. More rounds alone would not help a file that never rests, and passing it could lose the file.
 
-Sound trees did not show it in the simulator, with up to 400 files moving between shards.
+**Cost.** Renames, links and removals of that one inode wait for a round of the repair. Before level 5 nothing is held.
 
-**Test.** `fsck.TestARepairMendsAFileWhoseNamesNeverRest` is marked as failing.
+**Test.** `fsck.TestARepairMendsAFileWhoseNamesNeverRest`, which was marked.

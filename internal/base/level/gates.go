@@ -23,6 +23,12 @@ var (
 	// Pleas lets an inode say that the holder of its unsaved writes can plead, and which such lease was last broken.
 	Pleas = Gate{Current, "pleas for unsaved writes"}
 
+	// HeldNames lets a repair keep an inode's names as they are while it searches for them.
+	HeldNames = Gate{Current, "holding names still for a repair"}
+
+	// CoveredRange lets a shard's summary say which files may have chunks to write afresh.
+	CoveredRange = Gate{Current, "freeing overwritten bytes through a failover"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 

@@ -46,7 +46,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 		say("%s", obstacle)
 	}
 	if failing := s.failingReads(); len(failing) > 0 {
-		say("programs get EIO, because %s could not read stored data in the last minute: the nodes' logs say why, "+
+		say("programs may get EIO, because %s could not read stored data in the last minute: the nodes' logs say why, "+
 			"and `shoal fsck` names the files", strings.Join(failing, ", "))
 	}
 	if health.Unserved > 0 {

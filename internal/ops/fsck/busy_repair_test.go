@@ -8,13 +8,11 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // The texture has two names and a link count of one.
 func TestARepairMendsAFileWhoseNamesNeverRest(t *testing.T) {
-	knownbug.Open(t, "O60", "the repair has not finished")
 	simulateAlone(t, simcluster.Options{Seed: 98, Shards: 4}, func(w *world) {
 		_, pub, texture := publishedTexture(w)
 		w.salvageWithout([]ident.Ino{texture}, func() {

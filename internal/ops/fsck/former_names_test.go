@@ -19,8 +19,8 @@ import (
 // saveWithABackup replaces a flushed file as a careful program does: it links the file into a backup folder, renames the new
 // version over it, and removes the backup. Only the backup's shard flushes before the journals are lost. It returns the
 // version that the name is left with.
-func saveWithABackup(w *world) int {
-	dirs := w.apart(2)
+func saveWithABackup(w *world, detours int) int {
+	dirs := w.apart(2 + detours)
 	assets, backups := dirs[0], dirs[1]
 	x := &texture{dir: assets, name: "texture"}
 	x.publish(w, x.draft(w, backups, backups))
@@ -29,6 +29,10 @@ func saveWithABackup(w *world) int {
 	_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: backups, Name: "texture~", Ino: x.versions[0]})
 	w.must(err)
 	x.publish(w, x.draft(w, assets, assets))
+	for _, dir := range dirs[2:] {
+		w.rename(backups, "texture~", dir)
+		w.rename(dir, "texture~", backups)
+	}
 	w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: backups, Name: "texture~"}))
 	time.Sleep(untilPurged)
 	w.flushShardOf(backups)
@@ -40,7 +44,16 @@ func saveWithABackup(w *world) int {
 
 func TestAFileWhoseBackupLinkIsRemovedLastOutlivesASalvage(t *testing.T) {
 	simulate(t, threeShards, func(w *world) {
-		if version := saveWithABackup(w); version != 0 {
+		if version := saveWithABackup(w, 0); version != 0 {
+			w.Errorf("the name has version %d", version)
+		}
+	})
+}
+
+func TestAFileWhoseBackupHasBeenOnManyShardsOutlivesASalvage(t *testing.T) {
+	skipUnderRace(t)
+	simulate(t, simcluster.Options{Seed: 1, Nodes: 21, Shards: 21, FlushAfter: time.Hour}, func(w *world) {
+		if version := saveWithABackup(w, 17); version != 0 {
 			w.Errorf("the name has version %d", version)
 		}
 	})
@@ -50,7 +63,7 @@ func TestIfAPurgeWaitsOnlyForTheLastNameAFlushedFileIsLost(t *testing.T) {
 	skipUnderRace(t)
 	defer namespace.RuleRememberFormerShards.Omit()()
 	simulateAlone(t, threeShards, func(w *world) {
-		if version := saveWithABackup(w); version >= 0 {
+		if version := saveWithABackup(w, 0); version >= 0 {
 			w.Errorf("the name has version %d", version)
 		}
 	})

@@ -31,7 +31,12 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 	r := &repairer{}
 	// An inode whose names are being changed looks wrong for a moment. One that is wrong looks so in every round.
 	var doubtful []ident.Ino
-	for round, afresh := 0, true; round < repairRounds; round++ {
+	release := func() {}
+	defer func() { release() }()
+	for round, doubtedSince, afresh := 0, 0, true; round < repairRounds; round++ {
+		if release(); !afresh && round-doubtedSince >= roundsWithoutHolds {
+			release = r.holdNames(ctx, doubtful)
+		}
 		if err := options.Router.Ready(ctx); err != nil {
 			return r.done, err
 		}
@@ -51,7 +56,7 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 			}
 		}
 		if afresh {
-			doubtful = r.changing
+			doubtful, doubtedSince = r.changing, round
 		}
 		doubtful = slices.DeleteFunc(doubtful, func(ino ident.Ino) bool {
 			_, still := slices.BinarySearch(r.changing, ino)

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -38,7 +37,6 @@ func (s studio) outliveSnapshots(during func(deletion func())) []byte {
 }
 
 func TestOverwrittenBytesAreFreedThroughAFailover(t *testing.T) {
-	knownbug.Open(t, "D17", "the bucket keeps")
 	withShot(t, func(s studio) {
 		s.outliveSnapshots(func(deletion func()) {
 			var failedOver atomic.Bool

@@ -3,6 +3,7 @@ package audit
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -169,12 +170,17 @@ type NamesReply struct {
 	Hidden bool
 }
 
+// HoldTerm is how long a Hold outlasts a repair that has died.
+const HoldTerm = 5 * time.Second
+
 // RepairRequest has exactly one of its parts.
 type RepairRequest struct {
 	Add, Drop *Name
 	Inode     *InodeRepair
 	// GiveBack makes a name that leads to the note's new file lead to its replaced one.
 	GiveBack *Publication
+	// Hold makes changes of an inode's names wait for HoldTerm, and Release ends that.
+	Hold, Release ident.Ino
 }
 
 // Shard returns the shard that the repair is for.
@@ -185,7 +191,7 @@ func (r *RepairRequest) Shard() ident.Shard {
 	if name := cmp.Or(r.Add, r.Drop); name != nil {
 		return name.Dir.Shard()
 	}
-	return cmp.Or(r.Inode, &InodeRepair{}).Ino.Shard()
+	return cmp.Or(r.Hold, r.Release, cmp.Or(r.Inode, &InodeRepair{}).Ino).Shard()
 }
 
 // InodeRepair sets a file's link count or a directory's parent, and revives an orphan, if its Named is still as it was seen.

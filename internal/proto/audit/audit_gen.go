@@ -1302,8 +1302,8 @@ func (z RepairReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Add == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1355,6 +1355,16 @@ func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "GiveBack")
 			return
 		}
+	}
+	o, err = z.Hold.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hold")
+		return
+	}
+	o, err = z.Release.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Release")
+		return
 	}
 	return
 }
@@ -1512,6 +1522,22 @@ func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Hold.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Release.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Release")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1547,6 +1573,7 @@ func (z *RepairRequest) Msgsize() (s int) {
 	} else {
 		s += z.GiveBack.Msgsize()
 	}
+	s += z.Hold.Msgsize() + z.Release.Msgsize()
 	return
 }
 

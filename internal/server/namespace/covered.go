@@ -1,7 +1,10 @@
 package namespace
 
 import (
+	"cmp"
+
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -18,6 +21,29 @@ func (t *Txn) DroppedVersions(yield func(Address) bool) {
 			return
 		}
 	}
+}
+
+// NoteCovered lets a later owner find a chunk that this one may not come to.
+func (t *Txn) NoteCovered(at Address) {
+	if s := &t.Summary; level.CoveredRange.Open(t.Level()) {
+		s.CoveredFirst, s.CoveredLast = min(cmp.Or(s.CoveredFirst, at.Ino), at.Ino), max(s.CoveredLast, at.Ino)
+	}
+}
+
+// Layered looks at a batch of the chunks from one on, and up to the end of a file. It returns those with layers, and where to
+// go on, which is zero at the end.
+func (v View) Layered(from Address, last ident.Ino) (found []Address, next Address, _ error) {
+	looked := 0
+	err := each(v.Map, chunkKey(from.Ino, from.Index), chunkKey(last+1, 0), func(key string, c chunkState) bool {
+		at := Address{ident.Ino(number(key, 0)), number(key, 1)}
+		if batchSize.Reached(looked) {
+			next = at
+		} else if looked++; c.Layers > 0 {
+			found = append(found, at)
+		}
+		return next.Ino == 0
+	})
+	return found, next, err
 }
 
 // RecipeIfCovered returns a flushed chunk that stores over an eighth more than its length, and shares none of that. For any

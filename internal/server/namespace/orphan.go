@@ -18,10 +18,10 @@ const (
 	leastSilentBytes = 16 << 30
 	silentShare      = 16
 	leastOrphanBytes = 1 << 20
+	// pastTheBound is what one counts as that does not fit, and stays since it is known to be open.
+	pastTheBound = 1
 
 	maxSilentUsers = 8
-	// maxFormerShards bounds what an inode remembers. The shard that it forgets has had the longest to store a checkpoint.
-	maxFormerShards = 16
 )
 
 // Users knows which clients are silent.
@@ -31,6 +31,8 @@ type Users interface {
 	// Untold returns those of which nothing is known, and that were there when the file was made.
 	Untold(file ident.Ino) []ident.Client
 	Silent(client ident.Client) bool
+	// HasNamed reports whether a client said that it had a file open just before it fell silent.
+	HasNamed(client ident.Client, file ident.Ino) bool
 }
 
 // orphan queues an inode that has no name. It stays readable until it is purged. removedIn is as in LinksStep.
@@ -61,8 +63,7 @@ func (t *Txn) formerShards(node *inode, removedIn ident.Ino) []ident.Shard {
 	if removedIn == 0 || shard == t.shard {
 		return node.FormerShards
 	}
-	shards := append(slices.DeleteFunc(node.FormerShards, func(s ident.Shard) bool { return s == shard }), shard)
-	return shards[max(0, len(shards)-maxFormerShards):]
+	return append(slices.DeleteFunc(node.FormerShards, func(s ident.Shard) bool { return s == shard }), shard)
 }
 
 func (t *Txn) queueOrphan(ino ident.Ino, at ident.Pos) {
@@ -293,6 +294,9 @@ func (t *Txn) keepForSilent(ino ident.Ino, users Users) (kept, error) {
 	next := kept{At: t.pos, By: last.By, Silent: silent[:min(len(silent), maxSilentUsers)], Rounds: last.Rounds + 1}
 	next.Bytes = max(int64(node.Allocated), leastOrphanBytes)
 	fits := next.Bytes <= last.Bytes || t.Summary.SilentBytes+next.Bytes <= room
+	if last.Bytes == pastTheBound || !fits && slices.ContainsFunc(silent, func(c ident.Client) bool { return users.HasNamed(c, ino) }) {
+		next.Bytes, fits = pastTheBound, true
+	}
 	// Each round takes at least fsop.KeepOpenFor in which clients could reach the shard.
 	if len(silent) == 0 || !fits || last.Rounds >= int(fsop.KeepSilentFor/fsop.KeepOpenFor) {
 		next = kept{At: last.At, By: last.By}

@@ -15,6 +15,7 @@ import (
 // silentUsers are silent, and may have every file open.
 type silentUsers []ident.Client
 
+func (silentUsers) HasNamed(ident.Client, ident.Ino) bool  { return false }
 func (u silentUsers) SilentUsers(ident.Ino) []ident.Client { return u }
 func (u silentUsers) Untold(ident.Ino) []ident.Client      { return nil }
 func (u silentUsers) Silent(c ident.Client) bool           { return slices.Contains(u, c) }

@@ -3,8 +3,10 @@ package namespace
 import (
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -16,6 +18,10 @@ func (t *Txn) Repair(r *audit.RepairRequest) error {
 	switch {
 	case r.Inode != nil:
 		return t.repairInode(r.Inode)
+	case r.Hold != 0:
+		return t.holdNames(r.Hold, t.now)
+	case r.Release != 0:
+		return t.holdNames(r.Release, 0)
 	case r.GiveBack != nil:
 		note := r.GiveBack
 		return t.repairName(&note.Name, note.Entry, note.Replaced)
@@ -25,6 +31,24 @@ func (t *Txn) Repair(r *audit.RepairRequest) error {
 		return t.repairName(r.Drop, r.Drop.Entry, fsop.Entry{})
 	}
 	return syscall.EINVAL
+}
+
+// holdNames only lets a repair end. That checks for itself whether the names have stood still.
+func (t *Txn) holdNames(ino ident.Ino, at fsop.Time) error {
+	node, found, err := get[inode](t.Map, inodeKey(ino))
+	if found && err == nil && level.HeldNames.Open(t.Level()) {
+		node.HeldAt = at
+		t.putRow(inodeKey(ino), &node)
+	}
+	return err
+}
+
+// checkNotHeld has a change of names tried again later. Another owner's clock may have been ahead.
+func (t *Txn) checkNotHeld(node *inode) error {
+	if node.HeldAt != 0 && !t.promised && time.Duration(t.now-node.HeldAt).Abs() < audit.HoldTerm {
+		return ErrRaced
+	}
+	return nil
 }
 
 func (t *Txn) repairInode(r *audit.InodeRepair) error {

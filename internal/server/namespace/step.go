@@ -160,7 +160,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		err = cmp.Or(t.checkFitToPublish(&node, step), err)
 	}
 	if err == nil {
-		err = cmp.Or(node.reprieve(step), t.followFixity(&node, step))
+		err = cmp.Or(t.checkNotHeld(&node), node.reprieve(step), t.followFixity(&node, step))
 	}
 	if err == nil && step.Parent != 0 {
 		err = t.unheld(pinKey(ino))

@@ -80,6 +80,8 @@ type inode struct {
 	Pleads bool
 	// Broken is the Grant of such a lease that was closed without its holder, until the file's bytes are next changed.
 	Broken ident.Pos
+	// HeldAt is when a repair last asked that its names stay as they are, or zero.
+	HeldAt fsop.Time
 }
 
 // chunkRange has the chunks with First <= index < End.
@@ -292,4 +294,6 @@ type Summary struct {
 	Jobs int64
 	// MetersAll is set for good by a salvage or a restore, after which the shard may have missed a quota. All its accounts are then Metered.
 	MetersAll bool
+	// CoveredFirst and CoveredLast bound the files whose chunks have lost past versions, and have yet to be written afresh.
+	CoveredFirst, CoveredLast ident.Ino
 }

@@ -461,8 +461,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -531,6 +531,16 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Claims)
 	o = msgp.AppendInt64(o, z.Jobs)
 	o = msgp.AppendBool(o, z.MetersAll)
+	o, err = z.CoveredFirst.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CoveredFirst")
+		return
+	}
+	o, err = z.CoveredLast.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CoveredLast")
+		return
+	}
 	return
 }
 
@@ -771,6 +781,22 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CoveredFirst.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CoveredFirst")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CoveredLast.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CoveredLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -785,7 +811,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.CoveredFirst.Msgsize() + z.CoveredLast.Msgsize()
 	return
 }
 
@@ -1357,8 +1383,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1439,6 +1465,11 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Broken.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Broken")
+		return
+	}
+	o, err = z.HeldAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HeldAt")
 		return
 	}
 	return
@@ -1713,6 +1744,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.HeldAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1735,7 +1774,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0002 := range z.Listed {
 		s += z.Listed[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.Broken.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + z.Broken.Msgsize() + z.HeldAt.Msgsize()
 	return
 }
 

@@ -131,7 +131,7 @@ func TestATreeThatGivesErrorsIsNotHealthy(t *testing.T) {
 		if w.Admin().TryRoot(w.ctx) == nil {
 			w.Fatal("the root can be read without its runs")
 		}
-		if status := w.status(); status.Healthy || !strings.Contains(fmt.Sprint(status.Problems), "programs get EIO") {
+		if status := w.status(); status.Healthy || !strings.Contains(fmt.Sprint(status.Problems), "programs may get EIO") {
 			w.Errorf("the root gives errors, and the status is %+v", status)
 		}
 		for _, key := range keys {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
@@ -14,10 +15,44 @@ import (
 const mostCovered = 1 << 16
 
 // coveredChunks collects the chunks that lose past versions as marks are removed, and then writes afresh those that store too
-// much. It is only in memory, so a chunk stays as it is if the shard moves meanwhile.
+// much. The summary keeps only the range of their files, which is searched if that work was cut short.
 type coveredChunks struct {
-	owner *owner
-	set   map[namespace.Address]bool
+	owner  *owner
+	set    map[namespace.Address]bool
+	failed bool
+}
+
+// resume collects what earlier work may have left between two files.
+func (c *coveredChunks) resume(first, last ident.Ino) {
+	for from := (namespace.Address{Ino: first}); from.Ino != 0 && !c.failed; {
+		var found []namespace.Address
+		var next namespace.Address
+		c.note(c.owner.commits.View(c.owner.ctx, func(v commit.View) (err error) {
+			found, next, err = v.Layered(from, last)
+			return err
+		}))
+		for _, at := range found {
+			c.set[at] = true
+		}
+		if from = next; len(c.set) >= mostCovered {
+			c.rewrite()
+		}
+	}
+}
+
+// finish rewrites the rest, and forgets the range unless something has failed.
+func (c *coveredChunks) finish() {
+	if c.rewrite(); !c.failed {
+		c.note(c.owner.commits.Update(c.owner.ctx, func(t *namespace.Txn) error {
+			t.Summary.CoveredFirst, t.Summary.CoveredLast = 0, 0
+			return nil
+		}))
+	}
+}
+
+func (c *coveredChunks) note(err error) {
+	c.failed = c.failed || err != nil
+	c.owner.logFailure("rewrite the chunks of deleted snapshots", err)
 }
 
 // update makes one record of namespace.RemoveMarks.
@@ -29,6 +64,7 @@ func (c *coveredChunks) update(build func(*namespace.Txn) error) error {
 		err := build(t)
 		for at := range t.DroppedVersions {
 			c.set[at] = true
+			t.NoteCovered(at)
 		}
 		return err
 	})
@@ -52,7 +88,7 @@ func (c *coveredChunks) rewrite() {
 			return err
 		})
 	}
-	c.owner.logFailure("rewrite the chunks of deleted snapshots", err)
+	c.note(err)
 }
 
 func (c *coveredChunks) recipe(ctx context.Context, at namespace.Address) (recipe *namespace.Recipe, _ error) {

@@ -57,6 +57,7 @@ func (o *owner) expiryLoop() {
 		o.liveness.ticked = now
 		o.history.note(now, o.commits.VisibleThrough())
 		o.liveness.forget(now)
+		o.liveness.open.forget(now, o.host.Grantor)
 		accountant{o}.resumeWork()
 		snapshotter{o}.dropMarksIfDue()
 		foreman{o}.resumeJobs()

@@ -12,9 +12,15 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
-func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) {
+func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) { outlastCut(t, time.Minute) }
+
+func TestALargeFileThatHasJustBeenOpenedOutlastsACut(t *testing.T) {
 	knownbug.Open(t, "L26", "the open file gives stale file handle")
+	outlastCut(t, 0)
+}
+
+// One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
+func outlastCut(t *testing.T, openFor time.Duration) {
 	simulateAlone(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
 		c, worker := w.client("writer"), w.client("worker")
 		ino := w.create(c, ident.Root, "cache", syscall.S_IFREG)
@@ -23,7 +29,7 @@ func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) {
 		}
 		open := worker.Open(ino)
 		defer open.Close()
-		time.Sleep(time.Minute) // in which the worker names it
+		time.Sleep(openFor) // The worker names it within a minute.
 		w.Cut("worker")
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "cache"}))
 		time.Sleep(5 * time.Minute)

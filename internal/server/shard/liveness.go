@@ -35,6 +35,7 @@ type clientLiveness struct {
 	marked           clock.Instant
 	lockers, writers map[holding]clock.Instant
 	makers           makerWords
+	open             openLists
 	pleas            map[ident.Client]clock.Instant
 	// unlisted is when no configuration was last known to name the owner, since it had woken without the bucket.
 	unlisted clock.Instant
@@ -55,7 +56,7 @@ type clientLiveness struct {
 func newClientLiveness() clientLiveness {
 	return clientLiveness{
 		lockers: map[holding]clock.Instant{}, writers: map[holding]clock.Instant{}, makers: makerWords{}, pleas: map[ident.Client]clock.Instant{},
-		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{},
+		inside: map[ident.Client]int{}, recalled: map[fsop.WriteLease]int{}, watches: map[ident.Client]*closeWatch{}, queues: lockQueues{}, open: openLists{},
 	}
 }
 

@@ -140,6 +140,8 @@ type markSweep struct {
 	running atomic.Bool
 	// done describes the configuration and the marks that it last compared. The owner's mu guards it.
 	done markSweepInput
+	// resumed is set once it has looked for the chunks that an earlier owner left covered.
+	resumed atomic.Bool
 }
 
 type markSweepInput struct {
@@ -151,12 +153,17 @@ type markSweepInput struct {
 func (o snapshotter) dropMarksIfDue() {
 	snapshots, summary := &o.host.config.Load().Snapshots, o.commits.Summary()
 	input := markSweepInput{snapshots.Drops, summary.Attempt}
-	if summary.LastMark == 0 || input == o.markSweep.done && summary.PrivateMarks == 0 {
+	first, last := summary.CoveredFirst, summary.CoveredLast
+	inherits := last != 0 && !o.markSweep.resumed.Load()
+	if !inherits && (summary.LastMark == 0 || input == o.markSweep.done && summary.PrivateMarks == 0) {
 		return
 	}
 	o.spawnUnlessRunning(&o.markSweep.running, "delete snapshots", func() error {
-		covered := &coveredChunks{o.owner, map[namespace.Address]bool{}}
-		defer covered.rewrite()
+		covered := &coveredChunks{owner: o.owner, set: map[namespace.Address]bool{}}
+		defer covered.finish()
+		if covered.failed = o.markSweep.resumed.Swap(true) && last != 0; !covered.failed { // What has failed here is left to the next owner.
+			defer covered.resume(first, last)
+		}
 		err := namespace.RemoveMarks(covered.update, func(m *namespace.Mark) bool {
 			if m.IsPrivate() {
 				return m.IsSpent(o.host.Clock.Wall())

@@ -30,6 +30,9 @@ func (o *owner) keepOpen(ctx context.Context, client ident.Client, open []ident.
 		return nil
 	}
 	o.leases.NoteOpen(client, open)
+	o.mu.Lock()
+	o.liveness.open.note(client, open, o.host.Clock.Now())
+	o.mu.Unlock()
 	brief, cancel := context.WithTimeout(ctx, maxKeepWait)
 	defer cancel()
 	for batch := range slices.Chunk(open, openAtOnce) {
@@ -66,6 +69,7 @@ func (o *owner) untold() map[ident.Client]ident.Pos {
 // users is what the leases know of silent clients.
 type users struct {
 	*lease.Table
+	openLists
 	grantor *lease.Grantor
 	untold  map[ident.Client]ident.Pos
 }
@@ -120,7 +124,7 @@ func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 			} else if err := names.vet(t, through, &aside); err != nil {
 				return err
 			}
-			more, err = t.PurgeExcept(through, users{o.leases, o.host.Grantor, o.liveness.untold}, &aside)
+			more, err = t.PurgeExcept(through, users{o.leases, o.liveness.open, o.host.Grantor, o.liveness.untold}, &aside)
 			return err
 		})
 		if errors.Is(err, errNamesUnstored) {
