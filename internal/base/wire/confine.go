@@ -33,8 +33,12 @@ const (
 	ByHandler
 )
 
-// Membership reports whether an inode is in a project.
-type Membership func(context.Context, ident.Project, ident.Ino) (bool, error)
+// Membership reports whether an inode is in a project. With orWas, it does not matter whether that project has ended.
+type Membership func(_ context.Context, _ ident.Project, _ ident.Ino, orWas bool) (bool, error)
+
+// A Holder is a ByInodes request that may do no more than keep, use or give up what its sender has been granted.
+// It is then admitted though the project may have ended, since the grant could lapse while another shard is asked about that.
+type Holder interface{ OnlyHolds() bool }
 
 // Confine lets the server answer ByInodes and ByHandler methods for the holders of projects' credentials. Call it before Serve.
 func (s *Server) Confine(isIn Membership) { s.isIn = isIn }
@@ -74,7 +78,7 @@ func (s *Server) confiner(method string, confined Confinement, request reflect.T
 	case Barred:
 		return nil
 	case ByHandler:
-		return func(ctx context.Context, id ident.Project, _ reflect.Value) error { return s.admit(ctx, id, id.Top()) }
+		return func(ctx context.Context, id ident.Project, _ reflect.Value) error { return s.admit(ctx, id, id.Top(), false) }
 	case ByInodes, NoFiles:
 	}
 	check := checkOfInodes(request)
@@ -84,12 +88,13 @@ func (s *Server) confiner(method string, confined Confinement, request reflect.T
 		return nil
 	}
 	return func(ctx context.Context, id ident.Project, req reflect.Value) error {
-		return check(req, func(ino ident.Ino) error { return s.admit(ctx, id, ino) })
+		holder, is := reflect.TypeAssert[Holder](req.Addr())
+		return check(req, func(ino ident.Ino) error { return s.admit(ctx, id, ino, is && holder.OnlyHolds()) })
 	}
 }
 
-func (s *Server) admit(ctx context.Context, id ident.Project, ino ident.Ino) error {
-	in, err := s.isIn(ctx, id, ino)
+func (s *Server) admit(ctx context.Context, id ident.Project, ino ident.Ino, orWas bool) error {
+	in, err := s.isIn(ctx, id, ino, orWas)
 	if err == nil && !in && RuleConfine.Kept() {
 		return syscall.ESTALE
 	}

@@ -33,6 +33,7 @@ func (p *projectTerms) hasEnded(ctx context.Context, id ident.Project) (bool, er
 		return false, nil
 	}
 	wire.WillWait(ctx)
+	defer p.host.watchForStall()() // The holder of a recalled lease may be waiting for this call.
 	top, err := ask(ctx, p.host, project.Of, id.Top().Shard(), &project.Member{Ino: id.Top()})
 	if err != nil || top.Ended {
 		return err == nil, err

@@ -26,8 +26,8 @@ type members struct {
 }
 
 // isIn is the node's wire.Membership.
-func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino) (bool, error) {
-	if in, err := m.wasIn(ctx, id, ino); !in || !RuleProjectsEnd.Kept() {
+func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino, orWas bool) (bool, error) {
+	if in, err := m.wasIn(ctx, id, ino); !in || orWas || !RuleProjectsEnd.Kept() {
 		return in, err
 	}
 	ended, err := m.host.projectTerms.hasEnded(ctx, id)

@@ -53,13 +53,21 @@ func (o *owner) abandonWrites(ctx context.Context, lease *fsop.WriteLease) (*wir
 
 // write is change for bytes. It counts the writes that wait, since the holder of a lease must tell that from a broken link.
 func (h *Host) write(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
-	stalls := time.AfterFunc(renewalDelay, func() { h.stalledWrites.Add(1) })
+	ended := h.watchForStall()
 	h.change(ctx, from, c, payload, func(answer *fsop.Reply, err error) {
+		ended()
+		reply(answer, err)
+	})
+}
+
+// watchForStall counts a call among the stalled writes, from when it has waited a while until it has ended.
+func (h *Host) watchForStall() (ended func()) {
+	stalls := time.AfterFunc(renewalDelay, func() { h.stalledWrites.Add(1) })
+	return func() {
 		if !stalls.Stop() {
 			h.stalledWrites.Add(-1)
 		}
-		reply(answer, err)
-	})
+	}
 }
 
 // recall returns once the close of a write lease is visible. Its holder closes it, or else has lapsed. A close needs no

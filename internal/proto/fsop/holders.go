@@ -1,0 +1,13 @@
+package fsop
+
+// OnlyHolds makes a write-back a wire.Holder. It fails unless its lease is open.
+func (c *Change) OnlyHolds() bool { return c.Write != nil && c.Write.Grant != 0 }
+
+// OnlyHolds makes the end of a write lease a wire.Holder.
+func (*WriteLease) OnlyHolds() bool { return true }
+
+// OnlyHolds makes the renewal of a write lease a wire.Holder.
+func (*RenewWritesRequest) OnlyHolds() bool { return true }
+
+// OnlyHolds makes the renewal of locks and open files a wire.Holder.
+func (*KeepRequest) OnlyHolds() bool { return true }
