@@ -145,10 +145,13 @@ func searchLog(ctx context.Context, cluster *admin.Cluster, query auditsearch.Qu
 	} else if !current.Policy.Audit {
 		notes = append(notes, "The audit log is off. `shoal audit enable` starts it.")
 	}
-	if err := cluster.ShipEvents(ctx); err != nil && current.Policy.Audit {
-		notes = append(notes, fmt.Sprintf("The last minute's events may not all be in the bucket yet: %v", err))
-	}
+	var unshipped error
+	query.Ship = func() { unshipped = cmp.Or(unshipped, cluster.ShipEvents(ctx)) }
+	query.Ship()
 	result, err := searchWithTree(ctx, cluster, query)
+	if unshipped != nil && current.Policy.Audit {
+		notes = append(notes, fmt.Sprintf("The last minute's events may not all be in the bucket yet: %v", unshipped))
+	}
 	if errors.Is(err, errNoTree) {
 		notes = append(notes, fmt.Sprintf("Paths are not whole, since %v", err))
 		result, err = auditsearch.Search(ctx, cluster.Bucket, nil, query)

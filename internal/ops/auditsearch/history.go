@@ -19,6 +19,9 @@ type history struct {
 	moves map[ident.Ino][]move
 	// discarded has the private names that were removed. A clone that failed never had another.
 	discarded map[ident.Ino]event.Place
+	// askedIn has the round in which the tree was first asked about each inode. Rounds count from one.
+	askedIn map[ident.Ino]int
+	round   int
 }
 
 // move says that an inode had a name until some time.
@@ -52,6 +55,13 @@ func (h *history) sort() {
 	}
 }
 
+func (h *history) noteAsked(ino ident.Ino) { h.askedIn[ino] = cmp.Or(h.askedIn[ino], h.round) }
+
+// outdates reports whether an event moves an inode whose place this round has taken from the tree.
+func (h *history) outdates(e *event.Event) bool {
+	return e.From.Name != "" && (h.askedIn[e.Ino] == h.round || h.askedIn[e.Other] == h.round)
+}
+
 // movesAround returns an inode's moves before a time, and those since.
 func (h *history) movesAround(ino ident.Ino, at time.Time) (before, since []move) {
 	moves := h.moves[ino]
@@ -69,6 +79,7 @@ func (h *history) placeOfFolder(ctx context.Context, dir ident.Ino, at time.Time
 		return moves[end].from, nil
 	}
 	if h.tree != nil {
+		h.noteAsked(dir)
 		place, err = h.tree.Place(ctx, dir)
 	}
 	if len(moves) > 0 {
@@ -85,6 +96,7 @@ func (h *history) placeOfFile(ctx context.Context, file, likely ident.Ino, at ti
 		return since[i].from, nil
 	}
 	if h.tree != nil {
+		h.noteAsked(file)
 		if place, err = h.tree.PlaceIn(ctx, likely, file); place.Dir != 0 || err != nil {
 			return place, err
 		}

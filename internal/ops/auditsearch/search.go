@@ -33,6 +33,8 @@ type Query struct {
 	// Host is a host's name or address, and Credential a credential's name or serial.
 	Host, Credential string
 	Ops              []event.Op
+	// Ship, unless nil, has the nodes store their events, so that the search learns what has moved while it ran.
+	Ship func()
 }
 
 // Found is an event with its paths.
@@ -61,6 +63,8 @@ func (q *Query) admits(e *event.Event) bool {
 		(q.Credential == "" || q.Credential == string(e.Credential) || q.Credential == e.Serial)
 }
 
+func mayMoveFolder(e *event.Event) bool { return e.IsDir || e.Op == event.Exchange }
+
 // removes reports whether a rename has taken a name from a file or a tree for good.
 func removes(e *event.Event) bool { return isPrivate(e.To) || e.Op == event.Rename && e.Other != 0 }
 
@@ -73,17 +77,17 @@ func (q *Query) admitsPaths(f *Found) bool {
 		f.From.Name != "" && (within(wanted, f.Path) || within(wanted, f.NewPath))
 }
 
-// Search reads the log two or three times, so that it need keep only what it finds and the moves that bear on that. tree may
+// Search reads the log several times, so that it need keep only what it finds and the moves that bear on that. tree may
 // be nil, and paths then start with the number of the first folder that has not moved since.
 func Search(ctx context.Context, b bucket.Bucket, tree *survey.Namer, q Query) (*Result, error) {
 	keys, err := auditlog.Keys(ctx, b, q.Since)
 	if err != nil {
 		return nil, err
 	}
-	past := history{tree: tree, moves: map[ident.Ino][]move{}, discarded: map[ident.Ino]event.Place{}}
+	past := history{tree: tree, moves: map[ident.Ino][]move{}, discarded: map[ident.Ino]event.Place{}, askedIn: map[ident.Ino]int{}}
 	files := map[ident.Ino]bool{}
 	_, err = auditlog.Read(ctx, b, keys, func(e *event.Event) error {
-		past.add(e, func(ident.Ino) bool { return e.IsDir || e.Op == event.Exchange })
+		past.add(e, func(ident.Ino) bool { return mayMoveFolder(e) })
 		if e.Ino != 0 && !e.IsDir && e.From.Name == "" && q.admits(e) {
 			files[e.Ino] = true
 		}
@@ -98,8 +102,39 @@ func Search(ctx context.Context, b bucket.Bucket, tree *survey.Namer, q Query) (
 	if err != nil {
 		return nil, err
 	}
+	// The tree is newer than the objects. A round stands only once the later ones show no move of what it has asked about.
+	// Each further round asks only about the folders that those moves have left, so there are few.
+	for known := keys; ; {
+		past.round++
+		result, err := q.find(ctx, b, keys, &past)
+		if err != nil || len(past.askedIn) == 0 {
+			return result, err
+		}
+		if q.Ship != nil {
+			q.Ship()
+		}
+		all, err := auditlog.Keys(ctx, b, q.Since)
+		if err != nil {
+			return nil, err
+		}
+		later := slices.DeleteFunc(slices.Clone(all), func(key string) bool { _, is := slices.BinarySearch(known, key); return is })
+		outdated := false
+		damaged, err := auditlog.Read(ctx, b, later, func(e *event.Event) error {
+			past.add(e, func(ino ident.Ino) bool { return mayMoveFolder(e) || files[ino] })
+			outdated = outdated || past.outdates(e)
+			return nil
+		})
+		if known = all; err != nil || !outdated || len(damaged) > 0 {
+			result.Damaged = append(result.Damaged, damaged...)
+			return result, err
+		}
+	}
+}
+
+// find returns the wanted events among those of some objects.
+func (q *Query) find(ctx context.Context, b bucket.Bucket, keys []string, past *history) (result *Result, err error) {
 	past.sort()
-	result := new(Result)
+	result = new(Result)
 	result.Damaged, err = auditlog.Read(ctx, b, keys, func(e *event.Event) error {
 		if auditlog.IsSwitch(e) && e.Time.After(q.Since) && e.Time.After(result.Switched) {
 			result.Switched = e.Time
