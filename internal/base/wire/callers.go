@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -35,7 +36,7 @@ type Peer struct {
 // PeerOf returns the caller of the handler that has ctx. It is zero for a node's call to itself.
 func PeerOf(ctx context.Context) Peer {
 	if c, remote := ctx.Value(connKey{}).(*serverConn); remote {
-		return Peer{c.name, c.socket.RemoteAddr(), c.from}
+		return Peer{c.name, cmp.Or(c.origin, c.socket.RemoteAddr()), c.from}
 	}
 	return Peer{}
 }

@@ -80,6 +80,8 @@ type Server struct {
 	tunnels        Network    // nil unless they are allowed
 	isIn           Membership // nil unless the server confines
 	isNode         func(addr string) bool
+	introduce      Introducer // or nil
+	origins        sync.Map   // ident.Client to the *origin with which it was introduced
 	goroutines     sync.WaitGroup
 	closed         chan struct{} // closed under mu
 
@@ -217,6 +219,8 @@ func (s *Server) identify(c *serverConn, token, name string) *Error {
 	if c.client = clientID(from.Serial, token); name != "" {
 		name += ":" + c.client.String()[:tagDigits]
 	}
+	introduced, _ := s.origins.Load(c.client)
+	c.origin, _ = introduced.(net.Addr)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.revoked[from.Serial] {

@@ -26,6 +26,7 @@ type serverConn struct {
 	isNode   bool       // the caller is a node; set under the server's mu
 	client   ident.Client
 	enrolled time.Time       // with name
+	origin   net.Addr        // of the client, if it may have come through a tunnel
 	onward   net.Conn        // if the connection is a tunnel
 	ctx      context.Context // leads a handler's context to the connection
 

@@ -6,6 +6,9 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
 // A client that cannot reach a node may go through another. It greets that one with tunnelTo and the address before its
@@ -20,6 +23,28 @@ func (s *Server) AllowTunnels(network Network, isNode func(addr string) bool) {
 	s.tunnels, s.isNode = network, isNode
 }
 
+// introductionLasts outlasts the handshake that follows an introduction.
+const introductionLasts = time.Minute
+
+// An Introducer has the node at addr call Expect.
+type Introducer func(ctx context.Context, addr string, client ident.Client, from string) error
+
+// IntroduceBy has each client introduced to the far end of its tunnel. Call it before Serve.
+func (s *Server) IntroduceBy(introduce Introducer) { s.introduce = introduce }
+
+// Expect gives the address of a client whose next connections come through another node.
+func (s *Server) Expect(client ident.Client, from string) {
+	told := new(origin(from))
+	s.origins.Store(client, told)
+	time.AfterFunc(introductionLasts, func() { s.origins.CompareAndDelete(client, told) })
+}
+
+// origin is a client's address as another node has seen it.
+type origin string
+
+func (*origin) Network() string  { return "tunnel" }
+func (o *origin) String() string { return string(*o) }
+
 // dialOnward connects c to the far end of its tunnel.
 func (s *Server) dialOnward(c *serverConn, addr string) *Error {
 	if s.tunnels == nil || !s.isNode(addr) {
@@ -27,6 +52,11 @@ func (s *Server) dialOnward(c *serverConn, addr string) *Error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
+	if s.introduce != nil {
+		if err := s.introduce(ctx, addr, c.client, c.socket.RemoteAddr().String()); err != nil {
+			return Errorf(Unreachable, "it cannot reach %s either: %v", addr, err)
+		}
+	}
 	onward, err := s.tunnels.Dial(ctx, addr)
 	if err != nil {
 		return Errorf(Unreachable, "it cannot reach %s either: %v", addr, err)

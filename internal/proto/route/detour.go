@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
@@ -156,6 +157,23 @@ func (r *Router) answerVouch(ctx context.Context, from creds.Identity, req *vouc
 		r.complaints.last[complaint{req.Addr, client, from.Role >= creds.Client}] = time.Now()
 	}
 	return &wire.Empty{}, [][]byte{Large}, nil
+}
+
+var introduceMethod = wire.Method[introduction, wire.Empty]{ID: 105, Name: "introduce", Role: creds.Node}
+
+// serveIntroductions lets the far end of a detour know the client's address, which its audit log needs.
+func (r *Router) serveIntroductions(server *wire.Server) {
+	introduceMethod.Handle(server, func(_ context.Context, _ creds.Identity, req *introduction, _ []byte) (*wire.Empty, [][]byte, error) {
+		server.Expect(req.Client, req.Origin)
+		return &wire.Empty{}, nil, nil
+	})
+	server.IntroduceBy(func(ctx context.Context, addr string, client ident.Client, from string) error {
+		_, _, err := introduceMethod.Call(ctx, r.client, addr, &introduction{Client: client, Origin: from})
+		if wire.Is(err, wire.Invalid) { // A node of an earlier release lacks the method.
+			return nil
+		}
+		return err
+	})
 }
 
 // Detours returns the detours that lead through this node.

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Node tableRequest delta move vouchRequest timing
+//msgp:vartuple Node tableRequest delta move vouchRequest introduction timing
 //msgp:limit arrays:65535
 //msgp:replace level.Level with:uint8
 
@@ -62,6 +62,12 @@ type delta struct {
 type vouchRequest struct {
 	Addr     string
 	Detoured bool
+}
+
+// introduction gives the address of a client that is about to come through a tunnel.
+type introduction struct {
+	Client ident.Client
+	Origin string
 }
 
 // timing is how long the asker's last echo took, unless Of is zero.

@@ -32,6 +32,7 @@ func (r *Router) Serve(server *wire.Server) {
 	helloMethod.Handle(server, r.answerHello)
 	timedMethod.Handle(server, r.answerTimed)
 	vouchMethod.Handle(server, r.answerVouch)
+	r.serveIntroductions(server)
 }
 
 func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest, _ []byte) (*delta, [][]byte, error) {
