@@ -119,6 +119,20 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 	if err != nil {
 		return nil, err
 	}
+	found, err := c.surveyThrough(ctx, addr)
+	if errors.Is(err, errSurveyUnanswered) && !refused(err) {
+		others := slices.DeleteFunc(slices.Clone(c.addrs()), func(other string) bool { return other == addr })
+		if other, unfound := c.findNode(ctx, others); unfound == nil {
+			return c.surveyThrough(ctx, other)
+		}
+	}
+	return found, err
+}
+
+// errSurveyUnanswered is the ErrNoNode of a node that has failed just after it was found.
+var errSurveyUnanswered = fmt.Errorf("%w", ErrNoNode)
+
+func (c *Cluster) surveyThrough(ctx context.Context, addr string) (*sight, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	reply, _, err := control.Look.Call(ctx, c.Client, addr, c.epoch())
@@ -128,7 +142,7 @@ func (c *Cluster) survey(ctx context.Context) (*sight, error) {
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrNoNode, addr, err)
+		return nil, fmt.Errorf("%w: %s: %w", errSurveyUnanswered, addr, err)
 	}
 	reply = c.lookAgainThroughNewNode(ctx, reply)
 	if c.known.Config != nil && !related(c.known.Config, &reply.Delta.Config) {
