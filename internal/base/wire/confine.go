@@ -78,7 +78,9 @@ func (s *Server) confiner(method string, confined Confinement, request reflect.T
 	case Barred:
 		return nil
 	case ByHandler:
-		return func(ctx context.Context, id ident.Project, _ reflect.Value) error { return s.admit(ctx, id, id.Top(), false) }
+		return func(ctx context.Context, id ident.Project, _ reflect.Value) error {
+			return s.admit(ctx, id, id.Top(), false)
+		}
 	case ByInodes, NoFiles:
 	}
 	check := checkOfInodes(request)
