@@ -73,7 +73,9 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 		return err
 	}
 	defer resumed()
-	s.previous.Store(nil)
+	if s.previous.Swap(nil) == nil {
+		return errSuperseded
+	}
 
 	o.incoming.asked = h.Clock.Now()
 	yielded, exported, err := callWithRetry(o, transferMethod, from.Addr, req)

@@ -100,9 +100,9 @@ type Host struct {
 	mu sync.Mutex
 	// assignments has, for each shard, the newest segment that this node has been given, while that one may serve.
 	assignments map[ident.Shard]*assignment
-	// claimedIn keeps a segment from being taken up twice.
-	claimedIn [ident.MaxShards]ident.Epoch
-	pauses    config.Pauses
+	// claimedIn keeps a segment from being taken up twice, and wokenIn a dormant one, whose epoch may be below a handoff's.
+	claimedIn, wokenIn [ident.MaxShards]ident.Epoch
+	pauses             config.Pauses
 }
 
 // assignment is this node's claim to one segment of a shard, from its declaration until it is superseded.
@@ -120,8 +120,23 @@ type assignment struct {
 	reader   *owner
 	// balked is set while the owner, which has the log, repeats a read of the bucket that has failed so.
 	balked atomic.Pointer[error]
-	// previous is the address of the node that still serves while a handoff warms up.
+	// previous is the address of the node that still serves while a handoff warms up. Whoever clears it decides
+	// whether the handoff goes on.
 	previous atomic.Pointer[string]
+}
+
+// giveUp ends a handoff that has not yet asked the old owner to stop. It reports whether the segment will never serve.
+func (a *assignment) giveUp() bool {
+	if a.previous.Swap(nil) != nil {
+		a.cancel(errSuperseded)
+		return true
+	}
+	select {
+	case <-a.settled:
+		return a.err != nil
+	default:
+		return false
+	}
 }
 
 // NewHost registers the owner's handlers. Shards arrive with Configure.
@@ -196,6 +211,9 @@ func (h *Host) claim(cfg *config.Config, id ident.Shard, epoch ident.Epoch) *ass
 	o := h.newOwner(id, segment.Epoch)
 	s := &assignment{epoch: segment.Epoch, cancel: o.cancel, settled: make(chan struct{}), readable: make(chan struct{})}
 	again := segment.Epoch <= h.claimedIn[id]
+	if cfg.Shards[id].IsDormant(epoch) {
+		again, h.wokenIn[id] = epoch <= h.wokenIn[id], max(h.wokenIn[id], epoch)
+	}
 	h.claimedIn[id] = max(h.claimedIn[id], segment.Epoch)
 	h.goroutines.Go(func() {
 		switch {

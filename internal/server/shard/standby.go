@@ -93,7 +93,7 @@ func (s *standby) standBy() {
 func (s *standby) mayWake(id config.SegmentID) bool {
 	cfg := s.host.config.Load()
 	shard := &cfg.Shards[id.Shard]
-	return s.host.ctx.Err() == nil && s.host.claimedIn[id.Shard] < id.Epoch && cfg.Run <= config.Settling &&
+	return s.host.ctx.Err() == nil && s.host.wokenIn[id.Shard] < id.Epoch && cfg.Run <= config.Settling &&
 		shard.IsDormant(id.Epoch) && mayServe(shard.Including(id.Epoch), id.Epoch)
 }
 
@@ -131,12 +131,14 @@ func (h *Host) copyWorkingSet(ctx context.Context, owner string, id ident.Shard)
 	}
 }
 
-// wake begins the takeover of a dormant segment. It runs beside the standby's rounds.
+// wake begins the takeover of a dormant segment, in place of any handoff of the shard to this node that can be given up. It runs
+// beside the standby's rounds.
 func (s *standby) wake(id config.SegmentID) {
 	h := s.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if s.mayWake(id) {
+	claimed := h.assignments[id.Shard]
+	if s.mayWake(id) && (h.claimedIn[id.Shard] < id.Epoch || claimed != nil && claimed.giveUp()) {
 		h.Log.Debug("the owner is silent and the bucket fails, so the dormant successor wakes", "shard", id.Shard, "epoch", id.Epoch)
 		h.assignments[id.Shard] = h.claim(h.config.Load(), id.Shard, id.Epoch)
 	}

@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/simulation"
 )
@@ -85,5 +88,53 @@ func TestAFileThatIsFlushedInItsHandoffTakesWritesWithoutTheBucket(t *testing.T)
 		}
 		w.HealBucket(simcluster.AllNodes)
 		w.must(drained())
+	})
+}
+
+// A third of the nodes leave, so each handoff first waits for a flush. Some are to the node that has the dormant successor.
+func TestALeaverThatDiesInAnOutageFailsOver(t *testing.T) {
+	t.Parallel()
+	withRoomyJournals(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 24, FlushAfter: time.Hour}, func(w world) {
+		const leaver = "n2"
+		writer, n := w.client("writer"), w.Joined(leaver)
+		files := map[ident.Shard]*file{}
+		for i := range 100 {
+			if dir := w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR); w.owner(dir) == leaver && files[dir.Shard()] == nil {
+				files[dir.Shard()] = w.newFile(writer, dir, "frame", flushpolicy.WorthPut)
+			}
+		}
+		w.SetProxy(leaver, func(bodyBytes int) error {
+			if bodyBytes >= flushpolicy.WorthPut {
+				return bucket.ErrThrottled
+			}
+			return nil
+		})
+		drained := background(func() error { return w.Admin().Drain(w.ctx, nil, leaver) })
+		toItsSuccessor := func() bool {
+			for shard := range files {
+				if s := n.Config().Shards[shard].Segments; len(s) == 2 && s[1].Owner == s[0].Successor.Owner {
+					return true
+				}
+			}
+			return false
+		}
+		for !toItsSuccessor() {
+			w.must(clock.Sleep(w.ctx, 10*time.Millisecond))
+		}
+		w.CutBucket(simcluster.AllNodes)
+		time.Sleep(simulation.OutageNoticed)
+		w.Kill(leaver)
+		ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+		defer cancel()
+		for _, f := range files {
+			w.must(f.append(ctx, writer, 100))
+		}
+		w.HealBucket(simcluster.AllNodes)
+		w.must(drained())
+		reader := w.client("reader")
+		for _, f := range files {
+			w.must(f.append(w.ctx, writer, 100))
+			w.must(f.check(w.ctx, reader))
+		}
 	})
 }
