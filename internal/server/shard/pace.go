@@ -23,10 +23,11 @@ const (
 	leastSlotted = 256 << 10
 	longestSlot  = 30 * time.Second
 	// A fraction of a slot rests after each use, for up to longestRest.
-	leastSlots       = 0.25
-	slotsDoubleEvery = 1.0 / 25 // of the journal
-	longestRest      = 10 * time.Second
-	slotPoll         = 20 * time.Millisecond
+	leastSlots        = 0.25
+	slotsDoubleEvery  = 1.0 / 25 // of the journal
+	slotsDoubleIfLate = 1.0 / 8  // of FlushAfter
+	longestRest       = 10 * time.Second
+	slotPoll          = 20 * time.Millisecond
 	// A drain that is due has dueSlots, which keep a link full, and four times as many until calls are late. More would end
 	// no sooner, and leave calls no share of it.
 	dueSlots = 4
@@ -117,20 +118,30 @@ type flushSlots struct {
 
 // flushesAllowed is how many flushes may run on the node as this one begins. A fraction is one flush for that part of the time.
 // While calls are late it is leastSlots, and rises steeply from SomePressure on, so that it settles where flushes keep up with
-// the writers. A flush that changes wait for is never held back.
+// the writers. It also rises, up to dueSlots, as data outstays FlushAfter. A flush that changes wait for is never held back.
 func (o flusher) flushesAllowed() float64 {
 	pressure := o.log.Pressure()
 	_, due := o.host.pace.timeLeft()
-	least, congested := leastSlots, o.host.Journal.Congested()
-	switch {
+	var least float64
+	switch congested := o.host.Journal.Congested(); {
 	case !congested && !due || pressure > flushpolicy.HighPressure || o.overlayTooLarge():
 		return math.MaxInt32
 	case !congested:
 		least = 4 * dueSlots
 	case due:
 		least = dueSlots
+	default:
+		least = min(dueSlots, leastSlots*math.Exp2(o.lateness()/slotsDoubleIfLate))
 	}
 	return max(least, leastSlots*math.Exp2((pressure-flushpolicy.SomePressure)/slotsDoubleEvery))
+}
+
+// lateness returns by what part of FlushAfter the shard's oldest data has outstayed that.
+func (o flusher) lateness() float64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	age := agesAt{&o.history, o.host.Clock.Now()}.Of(max(o.oldestPatch, o.tiering.spared.Through+1))
+	return max(0, float64(age)/float64(o.host.FlushAfter)-1)
 }
 
 // take waits until fewer flushes run than allowed says, which it asks again from time to time. A flush that is stuck loses its slot.
