@@ -10,6 +10,8 @@
 
 **Cost.** Two drains can now be under way at once.
 
-**What is left.** The tester's script kills the node as soon as the slow script starts. The drain now begins in that same moment, from a healthy status, so the script still ends with an empty zone. A drain that has begun is not called off when a peer dies.
+**A peer that dies as the drain begins.** No status can show that, so the tester's script still ended with an empty zone. The planner now calls off the autoscaler's drain of one node in each zone whose staying nodes are all down.
+It also keeps such a node listed while those are merely silent, since a small drain can end before a death is known. An operator's drain goes on, and so does that of a node which has been told to quit.
+The node may have given its shards away by then, and gets them back. A peer that dies just as the drain ends still leaves its zone empty until it is started again.
 
-**Test.** `autoscale.TestNoDrainGoesByAStatusFromBeforeASlowScript` and `TestSpotNodesComeBackSoonBesideASlowScript`.
+**Test.** `autoscale.TestNoDrainGoesByAStatusFromBeforeASlowScript`, `TestSpotNodesComeBackSoonBesideASlowScript` and `simulation.TestAnAutoscalersDrainSparesWhatHasBecomeAZonesLastNode`.

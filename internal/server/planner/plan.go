@@ -66,6 +66,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.findCuts()
 	p.review(p.nodes)
 	p.reviewSpots()
+	p.keepZonesLastNodes()
 	p.findStandIns()
 	sparing := view.Sparing && p.Run == config.Running && !slices.ContainsFunc(p.nodes, (*node).overdue)
 	p.applyReports(sparing)
@@ -350,7 +351,7 @@ func (p *plan) removeNodes() {
 	for _, n := range p.everyNode() {
 		drained := n.Departing() && (n.dead || n.ailing() || n.overdue() || n.alive() && (n.report.CachePushed || n.report.Probes.Unproven == config.SlowNetwork))
 		// A shunned node that was forgotten would only join again.
-		if drained || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= n.forgetAfter()) {
+		if drained && !p.mayBeZonesLast(n, (*node).alive) || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= n.forgetAfter()) {
 			spent = append(spent, n.Volume)
 		}
 	}
