@@ -27,7 +27,7 @@ No fix is possible while there are timeouts: `fuse_update_get_attr` answers `fst
 `TestACallerThatWakesLateKeepsNoOldAttributes` and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`, and `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes` with its twin for an open folder. `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld` is expected to fail.
 
 ## Cost
-Each `stat`, `fstat` or `open` of a file takes one more request, and so does each step of a path through an open folder. The mount answers those from its own cache. Each timeout ends with a notification. This was reasoned, and not measured.
+Each `stat`, `fstat` or `open` of a file takes one more request, and so does each step of a path through an open folder. The mount answers those from its own cache. Each timeout ends with a notification. Render night takes [roughly a tenth more processor time](../cost-of-the-fixes.md) for it.
 
 ## A failure that was seen once
 With this change, and twenty tests at once in one process, `TestUnbackedPagesGoBeforeTheirLeaseOnlyByTheRule` once got EBUSY from its `umount`. Four later runs passed. A child that another test had forked may have held the descriptor, but that is not proven.

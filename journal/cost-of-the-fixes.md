@@ -1,0 +1,44 @@
+# What the fixes of 0.4.0's bugs cost together
+
+## The problem
+
+At 0044b00a, render night's p99 while growing was 8.5 to 28 s, where 0.4.0 had 3.7 to 6.3 s. A lone write of 4 KiB took 1.42 ms, up from 1.01. Those are three alternating runs each, on 32 cores of a shared host.
+We suspected a new queue in resizes, from [the fixes for full links](calls-on-full-links.md).
+
+## What we found
+
+There is no sign of one. In those runs no call took over 0.55 s, and the resizes took about as long as before. A task makes thousands of calls, so its wait is the sum of many short ones.
+
+We then took single fixes out. "Timeouts" gives files' attributes their timeouts again, which undoes part of [N26](bugs/N26-a-late-caller-keeps-attributes.md). "One sync" does not wait for [J13](bugs/J13-last-write-damaged-twice.md)'s proof.
+These are short nights on 32 cores, from 6 nodes to 12 and back, in the order in which they ran. The host grew quieter throughout.
+
+    shoal bench render-night --seed 1 --warm-up 5s --duration 10s --at-peak 1s --settle 4s --max-settle 4s
+
+| Build | Tasks per CPU-second | p99 in s: steady | growing | shrinking | Longest call in ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 0.58 | 5.8 | 11.3 | 11.3 | 227 |
+| All fixes | 0.44 | 7.1 | 19.6 | 16.3 | 315 |
+| Timeouts | 0.54 | 8.0 | 15.7 | 13.7 | 338 |
+| 0.4.0 | 0.72 | 4.7 | 5.9 | 6.0 | 213 |
+| One sync | 0.57 | 5.8 | 11.1 | 11.3 | 261 |
+| All fixes | 0.63 | 6.1 | 9.3 | 8.7 | 269 |
+| Timeouts | 0.75 | 3.6 | 4.2 | 3.9 | 210 |
+| One sync | 0.65 | 4.6 | 6.9 | 6.7 | 211 |
+
+The wait in a resize follows the processor time of a task, whatever the build. Tasks start on a schedule that this machine can only just keep, so once each costs more they pile up, and the later phases are charged for that. 0.4.0 does the same when the host is busy.
+
+To take the schedule out, we ran 16 workers back to back for 10 s, with three nodes and one mount on five cores of a busy machine. The builds alternated.
+
+| Build | Tasks per CPU-second, in three runs |
+| --- | --- |
+| 0.4.0 | 2.92, 3.29, 2.37 |
+| All fixes | 2.44, 2.43, 2.31 |
+| One sync | 2.34, 2.48, 2.37 |
+| Timeouts | 2.81, 2.52, 2.46 |
+| Both, and a timeout in the reply that brings an inode | 2.71, 3.03, 2.79 |
+
+## The verdict
+
+A task takes about a fifth more processor time. The largest part is the requests that N26's fix adds. The second sync lengthens each write, but its share of the processors is lost in the noise.
+With both fixes out, and those for full links left in, the cost is within 0.4.0's range. Both stay, since they prevent old attributes and an unseen loss.
+The runs are few and noisy, so the shares are rough.
