@@ -12,13 +12,19 @@ import (
 
 // Stat returns an inode, leased under its AttrKey.
 func (c *Client) Stat(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, error) {
-	return c.inode(ctx, ino, false)
+	return c.inode(ctx, fsop.InodeRequest{Ino: ino})
+}
+
+// StatToWalk is Stat that does not wait for changes to a directory's entries. Without a lease, only those of a directory's
+// attributes that Access returns are sure to be current.
+func (c *Client) StatToWalk(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, error) {
+	return c.inode(ctx, fsop.InodeRequest{Ino: ino, Walks: true})
 }
 
 // Contents returns what reading a file takes: its Size, DataVersion and Chunks. The lease is under its AttrKey, or
 // else under its DataKey, and the other fields may then be outdated. It recalls another client's write lease.
 func (c *Client) Contents(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease, error) {
-	return c.inode(ctx, ino, true)
+	return c.inode(ctx, fsop.InodeRequest{Ino: ino, Data: true})
 }
 
 // LeaseContents returns a regular file's DataVersion, leased under its DataKey.
@@ -27,11 +33,12 @@ func (c *Client) LeaseContents(ctx context.Context, ino ident.Ino) (ident.Pos, L
 	if packed, held := c.meta.contents.leased(c.holder, uint64(ino), key); packed != nil {
 		return packed.attr.dataVersion, held, nil
 	}
-	inode, granted, err := c.fetchInode(ctx, ino, true)
+	inode, granted, err := c.fetchInode(ctx, fsop.InodeRequest{Ino: ino, Data: true})
 	return inode.DataVersion, granted.Lease(key), err
 }
 
-func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.Inode, Lease, error) {
+func (c *Client) inode(ctx context.Context, req fsop.InodeRequest) (fsop.Inode, Lease, error) {
+	ino, onlyData := req.Ino, req.Data
 	type answer struct {
 		inode fsop.Inode
 		held  Lease
@@ -52,9 +59,11 @@ func (c *Client) inode(ctx context.Context, ino ident.Ino, onlyData bool) (fsop.
 	q := question{method: fsop.Stat.ID, ino: ino}
 	if onlyData {
 		q.name = "/"
+	} else if req.Walks {
+		q.name = "./"
 	}
 	got, err := merged(ctx, &c.flights, q, cached, func() (answer, error) {
-		inode, granted, err := c.fetchInode(ctx, ino, onlyData)
+		inode, granted, err := c.fetchInode(ctx, req)
 		return answer{inode, cmp.Or(granted.Lease(fsop.DataKey(ino)), granted.Lease(fsop.AttrKey(ino)))}, err
 	})
 	return got.inode, got.held, err
@@ -69,14 +78,14 @@ func (c *Client) cachedInode(ino ident.Ino) (*packedInode, Lease) {
 	return c.meta.inodes.leased(c.holder, uint64(ino), fsop.AttrKey(ino))
 }
 
-func (c *Client) fetchInode(ctx context.Context, ino ident.Ino, data bool) (fsop.Inode, lease.Granted, error) {
-	reply, granted, err := callLeased(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: ino, Data: data},
-		func(r *fsop.StatReply) fsop.Grant { return r.Grant })
+func (c *Client) fetchInode(ctx context.Context, req fsop.InodeRequest) (fsop.Inode, lease.Granted, error) {
+	req.Holder = c.id
+	reply, granted, err := callLeased(ctx, c, fsop.Stat, req.Ino.Shard(), &req, func(r *fsop.StatReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return fsop.Inode{}, granted, err
 	}
 	c.meta.keepInode(&reply.Inode, granted)
-	keepPacked(&c.meta.contents, &reply.Inode, granted.Lease(fsop.DataKey(ino)))
+	keepPacked(&c.meta.contents, &reply.Inode, granted.Lease(fsop.DataKey(req.Ino)))
 	return reply.Inode, granted, nil
 }
 
@@ -98,7 +107,7 @@ func (c *Client) Access(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, e
 		return got.access.attr(dir), got.held, nil
 	}
 	got, err := merged(ctx, &c.flights, question{method: fsop.Stat.ID, ino: dir, name: "."}, cached, func() (answer, error) {
-		inode, granted, err := c.fetchInode(ctx, dir, false)
+		inode, granted, err := c.fetchInode(ctx, fsop.InodeRequest{Ino: dir, Walks: true})
 		if err == nil && !inode.IsDir() {
 			err = syscall.ENOTDIR
 		}

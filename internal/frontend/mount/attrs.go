@@ -184,6 +184,14 @@ var beforeSettling = func(uint64) {}
 
 // statFor is stat for a GETATTR. It starts again if the kernel has refused a size that the caller will use.
 func (fs *fileSystem) statFor(r *request, n *node, seeks bool) (fsop.Inode, fsclient.Lease, error) {
+	if walksUncached(fs.client, r, n) {
+		inode, lease, err := fs.client.StatToWalk(r.Context(), n.ino)
+		if err == nil {
+			n.noteLease(lease)
+			n.show(&inode, lease)
+		}
+		return inode, lease, err
+	}
 	for {
 		refusals := n.refusalsSoFar()
 		inode, lease, err := fs.stat(r.Context(), n)
@@ -199,6 +207,17 @@ func (fs *fileSystem) statFor(r *request, n *node, seeks bool) (fsop.Inode, fscl
 		}
 		return inode, lease, err
 	}
+}
+
+// walksUncached reports whether a directory's attributes take a message, and the caller is known to need only its access.
+func walksUncached(client *fsclient.Client, r *request, n *node) bool {
+	if !n.isDir {
+		return false
+	} else if _, lease := client.CachedAttr(n.ino); lease.Until() != 0 {
+		return false
+	}
+	call, err := r.Thread().WaitingCall()
+	return err == nil && call.OnlyWalks()
 }
 
 // noteLease makes a directory hot if it got no lease: it is changing, and no revocation will say so.

@@ -191,7 +191,7 @@ func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.
 			return fsop.Inode{Attr: attr}, fsclient.Lease{}, err
 		}
 	}
-	return fs.client.Stat(ctx, found.Ino)
+	return fs.client.StatToWalk(ctx, found.Ino)
 }
 
 // changeNames makes a change to names, for which the caller holds the lock of each directory.

@@ -38,6 +38,9 @@ type InodeRequest struct {
 	Holder ident.Client
 	Ino    ident.Ino
 	Data   bool // the holder is reading the file, which recalls another client's write lease
+	// Walks says that a path only goes through the directory. The owner then need not wait for a transaction on its entries.
+	// Unless it grants KindAttr, only the attributes of KindAccess are sure to be current.
+	Walks bool
 }
 
 // StatReply may grant KindAttr, KindAccess of a directory, and KindData if that was asked for.

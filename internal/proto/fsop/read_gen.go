@@ -346,8 +346,8 @@ func (z *FreshRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -359,6 +359,7 @@ func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Data)
+	o = msgp.AppendBool(o, z.Walks)
 	return
 }
 
@@ -395,6 +396,14 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Walks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Walks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -409,7 +418,7 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InodeRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -113,6 +113,12 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 	reply := &fsop.StatReply{}
 	read := func(v commit.View) error {
 		inode, err := v.Inode(req.Ino)
+		if _, held := errors.AsType[*namespace.HeldError](err); held && req.Walks {
+			if dir, _, err := v.Lookup(req.Ino, "."); err == nil && !dir.IsImmutable() { // A kernel would keep an immutable one's.
+				reply.Inode, reply.Grant = fsop.Inode{Attr: dir}, o.grant(v, req.Holder, fsop.AccessKey(req.Ino))
+				return nil
+			}
+		}
 		if err == nil && req.Data {
 			err = v.Readable(&inode.Attr, req.Holder)
 		} else if err == nil {
