@@ -142,13 +142,13 @@ func (fs *fileSystem) beginUnlink(r *request, at place) (answered func()) {
 func parseRename(r *request) (newDir fusedev.NodeID, flags uint32, names []byte) {
 	if r.Op() == fusedev.Rename2 {
 		in, names := fusedev.Parse[fuse.RenameIn](r)
-		return fusedev.NodeID(in.Newdir), in.Flags, names
+		return r.Inward(fusedev.NodeID(in.Newdir)), in.Flags, names
 	}
 	in, names := fusedev.Parse[struct {
 		fuse.InHeader
 		newDir fusedev.NodeID
 	}](r)
-	return in.newDir, 0, names
+	return r.Inward(in.newDir), 0, names
 }
 
 func (fs *fileSystem) rename(r *request, dir *node) error {

@@ -41,7 +41,7 @@ func (fs *fileSystem) lookupByHandle(r *request, name string) error {
 	}
 	n := fs.referenceUnplaced(id, &inode.Attr)
 	fs.showInLookup(n, &inode, lease)
-	r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &inode.Attr))))
+	r.ReplyEntry(fs.identity.Generation.entry(n.id, &inode.Attr))
 	return nil
 }
 

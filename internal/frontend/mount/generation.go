@@ -27,7 +27,8 @@ func (g generation) entry(id fusedev.NodeID, attr *fsop.Attr) fuse.EntryOut {
 }
 
 // fileHandle returns what name_to_handle_at would (fuse_encode_fh in fs/fuse/inode.c).
-func (g generation) fileHandle(id fusedev.NodeID) unix.FileHandle {
+func (g generation) fileHandle(conn *fusedev.Conn, id fusedev.NodeID) unix.FileHandle {
 	const withoutParent = 0x81
-	return unix.NewFileHandle(withoutParent, fusedev.Bytes(&[3]uint32{uint32(id >> 32), uint32(id), g.of(id)}))
+	id, number := conn.Outward(id, g.of(id))
+	return unix.NewFileHandle(withoutParent, fusedev.Bytes(&[3]uint32{uint32(id >> 32), uint32(id), number}))
 }

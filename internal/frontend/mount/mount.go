@@ -13,6 +13,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -122,9 +124,18 @@ func (fs *fileSystem) mount(opts Options) (err error) {
 		Dir: dir, Credential: opts.Client.Credential.PEM(), Secret: opts.Client.Secret, Seeds: opts.Client.Addrs, Nodes: fs.client.Nodes(),
 		Generation: generation(opts.Client.Credential.Cluster().Generation()), KnowsImmutable: true,
 	}
+	var landing string
+	// A remount may go back to the previous release until the upgrade is finalized, and that knows of no top.
+	if fs.rootIno != ident.Root && os.Geteuid() == 0 && RuleHandles.Kept() && fs.client.Level() == level.Current {
+		if landing, err = os.MkdirTemp("", "shoal-landing-"); err == nil { // A full disk must not stop a mount.
+			defer os.Remove(landing)
+			fs.identity.Top = fusedev.Top{ID: fusedev.NodeID(fs.rootIno), Generation: uint32(fs.identity.Generation)}
+		}
+	}
 	if err = fs.state.saveIdentity(&fs.identity); err == nil {
 		fs.conn, err = fusedev.Mount(fusedev.Options{
 			Dir: dir, RootIno: uint64(fs.rootIno), Via: opts.Via, Subtype: subtype, Source: cmp.Or(opts.Source, fs.label), NoExec: opts.NoExec,
+			Top: fs.identity.Top, Landing: landing,
 			AllowOther: opts.AllowOther, ReadOnly: fs.client.Facts().ReadOnly, Inbox: fs.state.inbox, Log: opts.Log,
 			ACLs:      fs.client.Policy().ACLs || len(fs.client.Nodes()) == 0, // a tree that has not been reached may have them
 			MapDirect: opts.Mappings.Writable, DirtyBytes: opts.WriteBytes / 2,

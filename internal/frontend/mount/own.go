@@ -123,7 +123,7 @@ func (fs *fileSystem) openByHandle(n *node, flags int) (int, error) {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(root) }()
-	return unix.OpenByHandleAt(root, fs.identity.Generation.fileHandle(n.id), flags|unix.O_CLOEXEC)
+	return unix.OpenByHandleAt(root, fs.identity.Generation.fileHandle(fs.conn, n.id), flags|unix.O_CLOEXEC)
 }
 
 func (fs *fileSystem) openByName(n *node, flags int) (int, error) {

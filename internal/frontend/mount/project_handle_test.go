@@ -2,39 +2,74 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-func TestAHandleOfAProjectsTopOpensNoOtherFolder(t *testing.T) {
-	knownbug.Open(t, "Q13", "the handle opens a folder with")
-	needRoot(t)
+// withVendor returns a mount of the whole tree, and one of a project in it.
+func withVendor(t *testing.T, omitted ...*rule.Rule) (whole, vendor *mounted) {
 	own, start := withACLs(t, true)
 	whole, credential := start(), t.TempDir()+"/reef.pem"
 	must(t, os.MkdirAll(whole.dir+"/reef/shot", 0o755))
 	for _, args := range [][]string{{"project", "create", "/reef"}, {"credential", "issue", credential, "--name", "reef", "--project", "/reef"}} {
 		must(t, exec.Command(devtest.Binary(t), append(args, "--dir", own.Dir())...).Run())
 	}
-	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, startMountWith(t, own, openTempDir(t), credential).dir, 0)
+	return whole, startMountWith(t, own, openTempDir(t), credential, omitted...)
+}
+
+// reopened returns the path that a folder's handle leads to on a mount, or the error.
+func (m *mounted) reopened(t *testing.T, folder string) string {
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, folder, 0)
 	must(t, err)
-	root, err := os.Open(whole.dir)
+	root, err := os.Open(m.dir)
 	must(t, err)
 	defer root.Close()
 	fd, err := unix.OpenByHandleAt(int(root.Fd()), handle, unix.O_RDONLY|unix.O_CLOEXEC)
-	if errors.Is(err, unix.ESTALE) {
-		return
+	if err != nil {
+		return err.Error()
 	}
+	defer unix.Close(fd)
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
 	must(t, err)
-	opened := os.NewFile(uintptr(fd), "by handle")
-	defer opened.Close()
-	if names, _ := opened.Readdirnames(0); !slices.Equal(names, []string{"shot"}) {
-		t.Errorf("the handle opens a folder with %q", names)
+	return path
+}
+
+func TestAHandleOfAProjectsTopOpensNoOtherFolder(t *testing.T) {
+	whole, vendor := withVendor(t)
+	wantEqual(t, "the vendor's top for the studio", whole.reopened(t, vendor.dir), whole.dir+"/reef")
+	wantEqual(t, "the project for the vendor", vendor.reopened(t, whole.dir+"/reef"), vendor.dir)
+	wantEqual(t, "a shot for the vendor", vendor.reopened(t, whole.dir+"/reef/shot"), vendor.dir+"/shot")
+	wantEqual(t, "the tree's root for the vendor", vendor.reopened(t, whole.dir), unix.ESTALE.Error())
+
+	must(t, errors.Join(os.WriteFile(vendor.dir+"/shot/frame", nil, 0o644), os.Rename(vendor.dir+"/shot/frame", vendor.dir+"/frame")))
+	for _, mode := range []os.FileMode{0o700, 0o755} {
+		must(t, os.Chmod(whole.dir+"/reef", mode))
+		info, err := os.Stat(vendor.dir)
+		must(t, err)
+		wantEqual(t, "the top's mode", info.Mode().Perm(), mode)
 	}
+}
+
+func TestAHandleOfTheTopOfAUsersMountOpensNoOtherFolder(t *testing.T) {
+	knownbug.Open(t, "Q13", "the vendor's top for the studio")
+	whole, vendor := withVendor(t, mount.RuleHandles)
+	wantEqual(t, "the vendor's top for the studio", whole.reopened(t, vendor.dir), whole.dir+"/reef")
+}
+
+func TestAFileLeavesAProjectWithItsLastNameThere(t *testing.T) {
+	knownbug.Open(t, "Q15", unix.EXDEV.Error())
+	own, start := withACLs(t, true)
+	dir := start().dir
+	must(t, errors.Join(os.Mkdir(dir+"/reef", 0o755), os.WriteFile(dir+"/skin", nil, 0o644), os.Link(dir+"/skin", dir+"/reef/skin")))
+	must(t, exec.Command(devtest.Binary(t), "project", "create", "/reef", "--dir", own.Dir()).Run())
+	must(t, errors.Join(os.Remove(dir+"/reef/skin"), os.Link(dir+"/skin", dir+"/skin2")))
 }

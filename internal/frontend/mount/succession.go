@@ -47,6 +47,7 @@ type identity struct {
 	Seeds      []string // as they were given
 	Nodes      []string // as they were last known, since the seeds may have left
 	Generation generation
+	Top        fusedev.Top
 	// KnowsImmutable is false if the keeper may be that of 0.3.0.
 	KnowsImmutable bool
 }
@@ -188,7 +189,7 @@ func (fs *fileSystem) resume(opts Options) (err error) {
 	plantRoot(fs, opts.Client.Credential)
 	fs.inheritedUntil = fs.state.inbox.LastDeadline().Add(longestTimeout)
 	from := fusedev.Succession{Panicked: fs.state.ending == keeper.Panicked, Alone: link.Alone()}
-	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, RootIno: uint64(fs.rootIno), Inbox: fs.state.inbox, Log: opts.Log})
+	fs.conn, err = fusedev.Resume(link.File(keeper.DeviceFile), from, fusedev.Options{Dir: fs.identity.Dir, RootIno: uint64(fs.rootIno), Top: fs.identity.Top, Inbox: fs.state.inbox, Log: opts.Log})
 	if err == nil {
 		err = fs.backed.resume(from)
 	}

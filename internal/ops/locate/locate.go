@@ -18,6 +18,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -117,7 +118,7 @@ func (l *locator) locate(ctx context.Context, typed string) (string, error) {
 		return refuse("is in the mount on %q, which is of another cluster", at.mount.Mountpoint)
 	}
 
-	folder := path.Join(at.mount.Root, strings.TrimPrefix(at.folder, at.mount.Mountpoint))
+	folder := path.Join(fusedev.FolderOf(at.mount), strings.TrimPrefix(at.folder, at.mount.Mountpoint))
 	meant := path.Join(folder, at.rest)
 	if folder == "/"+fsop.SnapshotsDir { // Only a mount has that folder.
 		folder, at.ino = "/", inoOf(at.folder+"/..")

@@ -34,6 +34,8 @@ type Options struct {
 	Dir         string // from Prepare
 	RootIno     uint64 // the number that the root's attributes give
 	Via         string // if set, the path by which to reach Dir
+	Top         Top    // which only root can set
+	Landing     string // with a Top, an empty folder that is needed until Mount returns
 	Subtype     string // the type after "fuse."
 	Source      string
 	AllowOther  bool
@@ -79,7 +81,11 @@ func Mount(opts Options) (*Conn, error) {
 	if mountsAsRoot() {
 		attach = mountAsRoot
 	}
-	fd, err := attach(opts, options)
+	first := opts
+	if opts.Top.ID != 0 {
+		first.Dir, first.Via = opts.Landing, ""
+	}
+	fd, err := attach(first, options)
 	if err != nil {
 		return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
 	}
@@ -94,10 +100,17 @@ func Mount(opts Options) (*Conn, error) {
 	if opts.PassThrough {
 		wanted |= fuse.CAP_PASSTHROUGH
 	}
-	if err = c.handshake(wanted); err == nil {
-		err = c.findDevice(opts)
+	if err := c.handshake(wanted); err != nil {
+		c.Close()
+		return nil, errors.Join(err, unmount(first.Dir, true))
 	}
-	if err != nil {
+	if opts.Top.ID != 0 {
+		if err := c.bindTop(opts); err != nil {
+			c.Close()
+			return nil, fmt.Errorf("mount on %s: %w", opts.Dir, err)
+		}
+	}
+	if err := c.findDevice(opts); err != nil {
 		c.Close()
 		return nil, errors.Join(err, unmount(opts.Dir, true))
 	}

@@ -59,6 +59,7 @@ type Conn struct {
 	fd      int
 	file    *os.File // owns fd
 	rootIno uint64
+	top     Top
 	dir     string
 	log     *slog.Logger
 	inbox   *Inbox
@@ -85,7 +86,7 @@ type Conn struct {
 }
 
 func newConn(device *os.File, opts Options) *Conn {
-	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, rootIno: opts.RootIno, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
+	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
 }
 
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,
@@ -183,10 +184,10 @@ func (c *Conn) dispatch(r *Request) {
 		r.serving = r.describe()
 		r.mu.Unlock()
 		r.arriving.Store(0)
-		if c.ctx.Err() == nil {
-			c.handler.Handle(r)
-		} else {
+		if c.ctx.Err() != nil {
 			r.Fail(unix.ENOTCONN)
+		} else if !c.answerOuter(r) {
+			c.handler.Handle(r)
 		}
 		r.mu.Lock()
 		if r.serving.unique = 0; r.serving.ended != nil {

@@ -24,20 +24,20 @@ func (c *Conn) notify(code int32, message, tail []byte) error {
 // DropAttr ends the timeout of an inode's attributes, and makes the kernel discard those in replies to requests that
 // it has already sent. It never blocks.
 func (c *Conn) DropAttr(node NodeID) error {
-	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&fuse.NotifyInvalInodeOut{Ino: uint64(node), Off: -1}), nil)
+	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&fuse.NotifyInvalInodeOut{Ino: c.kernelsID(node), Off: -1}), nil)
 }
 
 // DropPages is DropAttr that also drops the pages from one offset up to another. It waits for the locked ones, and writes
 // the dirty ones back.
 func (c *Conn) DropPages(node NodeID, from, to uint64) error {
-	message := fuse.NotifyInvalInodeOut{Ino: uint64(node), Off: int64(from), Length: int64(to - from)}
+	message := fuse.NotifyInvalInodeOut{Ino: c.kernelsID(node), Off: int64(from), Length: int64(to - from)}
 	return c.notify(fuse.NOTIFY_INVAL_INODE, Bytes(&message), nil)
 }
 
 // DropName removes a name from the kernel's cache. It waits for the directory's lock, which a change to the directory
 // holds until it is answered.
 func (c *Conn) DropName(dir NodeID, name string) error {
-	message := fuse.NotifyInvalEntryOut{Parent: uint64(dir), NameLen: uint32(len(name))}
+	message := fuse.NotifyInvalEntryOut{Parent: c.kernelsID(dir), NameLen: uint32(len(name))}
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, Bytes(&message), append([]byte(name), 0))
 }
 

@@ -110,7 +110,7 @@ func (r *Request) Notes() *[NotesSize]byte { return &r.cell.notes }
 func (r *Request) Op() Opcode { return Opcode(r.Opcode) }
 
 // Node returns the inode that the request is about.
-func (r *Request) Node() NodeID { return NodeID(r.NodeId) }
+func (r *Request) Node() NodeID { return r.Inward(NodeID(r.NodeId)) }
 
 // Thread returns the caller.
 func (r *Request) Thread() thread.ID { return thread.ID(r.Pid) }

@@ -30,7 +30,7 @@ func (c *Conn) OpenRoot() (int, error) {
 	}
 	if os.Geteuid() == 0 && RuleMountAgain.Kept() {
 		if root, err := c.mountAgain(); err == nil {
-			return root, nil
+			return c.enterTop(root)
 		}
 	}
 	c.way.Lock()
@@ -40,7 +40,7 @@ func (c *Conn) OpenRoot() (int, error) {
 	}
 	if time.Since(c.way.missedAt) > time.Second {
 		mounts, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
-			return m.Root != "/" || deviceOf(m) != c.Device(), false
+			return FolderOf(m) != "/" || deviceOf(m) != c.Device(), false
 		})
 		for _, m := range mounts {
 			if root, ok := c.openRootAt(m.Mountpoint); ok {
