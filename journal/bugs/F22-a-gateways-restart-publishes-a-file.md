@@ -12,6 +12,7 @@
 So the mount counts a gateway's close only while that process still has such a socket. Any other is treated as that of [a killed job](F21-a-killed-maker-publishes-its-file.md). Ganesha's threads all have one name, so the name could not tell.
 
 Such a close is now also marked in its message. The mount used to judge by the mode that it had last seen, so it published a killed job's file that another worker had made read-only.
+At first the client then failed to say that it had given the file up, as a tester, a model, found (`fsclient.TestTheReadOnlyFileOfAnInterruptedMakerIsPublishedOnlyOnRequest`).
 
 **Cost.** A gateway's close of a new file in such a folder reads its descriptors and the table of sockets from `/proc`. That was not timed. A copy that goes on after the restart stays mutable until a `chmod` or the command.
 

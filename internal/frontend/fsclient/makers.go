@@ -78,7 +78,9 @@ func (f *File) noteClosed(ctx context.Context, interrupted bool) error {
 	}
 	_, err := f.change(ctx, &fsop.Change{Fix: &fsop.Fix{Ino: f.ino, Closed: true, IfMaker: unsure, Interrupted: interrupted}}, nil)
 	if err == nil || errors.Is(err, syscall.ESTALE) && f.ReliesOn() == 0 {
-		m.files.Delete(f)
+		if !interrupted { // The owner may not have counted that close, so it must still hear that the file is given up.
+			m.files.Delete(f)
+		}
 		return nil
 	}
 	return err

@@ -3,6 +3,7 @@ package namespace
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -57,6 +58,7 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 		return nil, err
 	}
 	moved.Links.Wrote, moved.Links.Joins = r.Wrote.Of(moved.Ino), joins
+	moved.Links.Hides = r.Only != 0 && strings.HasPrefix(r.NewName, fsop.PrivatePrefix)
 	steps := []Step{moved, to.becomes(from.entry)}
 	switch {
 	case r.Exchange:

@@ -231,6 +231,7 @@ func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 	var unfit bool
 	switch {
 	case t.promised || !RuleNoShortPublication.Kept():
+	case step.Hides && node.Ino != 0:
 	case step.Add >= 0 && node.Short:
 		unfit = true
 	case t.SalvagedAt == 0:

@@ -83,6 +83,8 @@ type LinksStep struct {
 	WasWhenReadOnly bool
 	// From and To are the folders in which it loses and gets a name, or zero.
 	From, To ident.Ino
+	// Hides is set if a job moves it to a private name, which publishes nothing.
+	Hides bool
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

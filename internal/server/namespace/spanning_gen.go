@@ -698,8 +698,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -749,6 +749,7 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "To")
 		return
 	}
+	o = msgp.AppendBool(o, z.Hides)
 	return
 }
 
@@ -876,6 +877,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hides, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hides")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -896,7 +905,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize()
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,29 @@
+package fsclient_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+func TestTheReadOnlyFileOfAnInterruptedMakerIsPublishedOnlyOnRequest(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		dir := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "published", Mode: syscall.S_IFDIR | 0o755})).Ino
+		p.want(p.a.MakeImmutableWhenReadOnly(ctx, root, dir), nil)
+		f := p.a.Open(must(p.a.Create(ctx, root, fsop.Create{Dir: dir, Name: "wood", Mode: syscall.S_IFREG | 0o444})).Ino)
+		f.BeMaker()
+		p.want(f.NoteInterrupted(ctx), nil)
+		f.Close()
+		time.Sleep(15 * time.Second)
+		before, _, err := p.b.Stat(ctx, f.Ino())
+		p.want(err, nil)
+		after := must(p.b.SetAttr(ctx, root, fsop.SetAttr{Ino: f.Ino(), Mode: new(uint32(0o444))}))
+		if before.IsImmutable() || !after.IsImmutable() {
+			p.Errorf("the file is immutable before the chmod: %v, and after it: %v", before.IsImmutable(), after.IsImmutable())
+		}
+	})
+}
