@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -15,11 +16,12 @@ import (
 // MakeImmutable makes a file, or a directory and all below it, immutable for good. Changes then fail with EPERM, and mounts
 // read it at the speed of the page cache. The file or directory that is named can still be renamed, and such a file can be
 // removed or replaced. The user must own all of it. A call that has failed part-way can be repeated.
-// The root is refused with EINVAL, and a symbolic link with ELOOP.
+// The root is refused with EINVAL, a symbolic link with ELOOP, and a tree in which a clone or a removal is at work with EBUSY.
 func (f *FS) MakeImmutable(name string) error { return f.fixTree(name, f.client.MakeImmutable) }
 
 // MakeImmutableWhenReadOnly has each file below a directory become immutable, now and in future, once its maker has closed
-// it and it has no write permission. It refuses what [FS.MakeImmutable] does.
+// it and it has no write permission. It refuses what [FS.MakeImmutable] does, except that jobs may be at work.
+// If it cannot keep up with renames it fails with EAGAIN, and can be repeated.
 func (f *FS) MakeImmutableWhenReadOnly(name string) error {
 	return f.fixTree(name, f.client.MakeImmutableWhenReadOnly)
 }
@@ -32,6 +34,9 @@ func (f *FS) fixTree(name string, fix func(context.Context, fsop.User, ident.Ino
 		err = syscall.ENOTDIR
 	} else if err == nil {
 		err = fix(f.ctx, f.user, t.Ino)
+	}
+	if err == nil {
+		err = f.client.StorePath(f.ctx, cmp.Or(t.dir, t.Ino))
 	}
 	if below, ok := errors.AsType[*fs.PathError](err); ok {
 		name, err = path.Join(name, below.Path), below.Err

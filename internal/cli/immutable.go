@@ -64,6 +64,10 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 				} else if top.Type == syscall.S_IFLNK { // What cannot be undone is not done by way of a link.
 					return fmt.Errorf("%q is a symbolic link: give the path that it leads to", args[0])
 				}
+				dir, _, err := finder.Find(ctx, path.Dir(path.Join("/", args[0])))
+				if err != nil {
+					return explainNotImmutable(err)
+				}
 				ctx, stop := context.WithCancel(ctx)
 				defer stop()
 				go func() {
@@ -71,7 +75,9 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 						show(fmt.Sprintf("about %s files are done, and must then reach the bucket", humanize.Comma(int64(inner.Stats().Requests))))
 					}
 				}()
-				err = fix(inner, ctx, user, top.Ino)
+				if err = fix(inner, ctx, user, top.Ino); err == nil {
+					err = inner.StorePath(ctx, dir.Ino)
+				}
 				if below, is := errors.AsType[*fs.PathError](err); is {
 					below.Path = path.Join(args[0], below.Path)
 				}
@@ -95,6 +101,10 @@ func explainNotImmutable(err error) error {
 		return fmt.Errorf("%w: only its owner can do that, or root with a credential that does not squash root", err)
 	case errors.Is(err, syscall.EINVAL):
 		return fmt.Errorf("%w: the root cannot be immutable, so name a file or a folder in it", err)
+	case errors.Is(err, syscall.EBUSY):
+		return fmt.Errorf("%w: a clone or a removal is at work there. Let it end, or give what it has left to `shoal rm`, and run the command again", err)
+	case errors.Is(err, syscall.EAGAIN):
+		return fmt.Errorf("%w: files or folders keep being moved, so some may have been missed. Run the command again", err)
 	case errors.Is(err, syscall.EROFS):
 		return fmt.Errorf("%w: use a credential that may write", err)
 	case errors.Is(err, syscall.ENOENT):

@@ -14,6 +14,9 @@ var (
 	// GuardedJobs lets a removal mark the folders that it empties, and a clone ask what has arrived in a folder.
 	GuardedJobs = Gate{Current, "guarding clones and removals against renames"}
 
+	// StoredPaths lets a client have the bucket get the path of a tree that it has made immutable.
+	StoredPaths = Gate{Current, "storing the path of an immutable tree"}
+
 	// OutsideNames lets a file in a folder for publishing count its names elsewhere.
 	OutsideNames = Gate{Current, "counting a published file's other names"}
 

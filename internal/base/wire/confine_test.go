@@ -150,7 +150,7 @@ func tryEveryMethod(t *testing.T) (breaches []string) {
 			defer cancel()
 			reply, err := method.Call(brief, vendor, addr, req.Interface())
 			excused := way == nil || method.Confined == wire.ByHandler || slices.ContainsFunc(way, func(name string) bool { return slices.Contains(unchecked, name) })
-			excused = excused || target.Ino == 0 && slices.Contains(way, "Into") // which is then an ordinary clone
+			excused = excused || target.Ino == 0 && (slices.Contains(way, "Into") || slices.Equal(way, []string{"Fix", "Folder"})) // These may be left out.
 			switch {
 			case bytes.Contains(reply, []byte(secretText)) || bytes.Contains(reply, binary.BigEndian.AppendUint32(nil, secretOwner)):
 				breaches = append(breaches, method.Name+" tells a secret")

@@ -47,6 +47,8 @@ var trust = []struct{ role, methods, rule string }{
 	{"Client", "renew-writes release-writes abandon-writes lose-writes plead", "The lease is the sender's own."},
 	{"Client", "check-drafts", "That the sender wrote the files at those positions. If a salvage has lost those, a lie keeps the files from being renamed until they are written."},
 	{"ReadOnly", "store-immutable", "Nothing. The owner flushes only for an immutable inode that the bucket lacks."},
+	{"Client", "store-changes", "Nothing. The owner flushes only for a change that the bucket lacks, as it does for a clone."},
+	{"Client", "arrivals", "That the user may list the folder."},
 	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush ship-events audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},

@@ -53,3 +53,19 @@ func TestFsckNamesAnImmutableFileThatHasBeenWritten(t *testing.T) {
 		w.expectHarm("/texture")
 	})
 }
+
+func TestAFileThatASalvageHasCutCanBePublishedAgain(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 100, Shards: 1}, func(w *world) {
+		texture := w.put(ident.Root, "texture", 1000)
+		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, texture))
+		w.write(texture, 1000, contents("lost", 1000))
+		w.checkpointRootWithoutBytes()
+		loseJournals(w)
+
+		w.write(texture, 1000, contents("lost", 1000))
+		attr, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: texture, Mode: new(uint32(0o444))})
+		if w.must(err); !attr.IsImmutable() {
+			w.Error("its chmod leaves it mutable")
+		}
+	})
+}

@@ -283,8 +283,10 @@ type Fix struct {
 	// Interrupted, beside Closed, says that the maker has not finished. The close then counts only if it publishes nothing.
 	Interrupted bool
 	// Folder is where the file has just been met, or zero, and InFolder is that folder's part of Inside.
-	Folder   ident.Ino `confine:"own"`
+	Folder   ident.Ino `confine:"optional"`
 	InFolder uint32
+	// UnmovedSince, unless zero, is a Version of the inode. If that has gained or lost a name since, the change fails with ESTALE.
+	UnmovedSince ident.Pos
 }
 
 // LockType is the strength of a file lock.

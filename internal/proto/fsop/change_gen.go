@@ -1317,8 +1317,8 @@ func (z FileVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1336,6 +1336,11 @@ func (z *Fix) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.InFolder)
+	o, err = z.UnmovedSince.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnmovedSince")
+		return
+	}
 	return
 }
 
@@ -1420,6 +1425,14 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UnmovedSince.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnmovedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1434,7 +1447,7 @@ func (z *Fix) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fix) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Folder.Msgsize() + msgp.Uint32Size
+	s = 1 + z.Ino.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Folder.Msgsize() + msgp.Uint32Size + z.UnmovedSince.Msgsize()
 	return
 }
 

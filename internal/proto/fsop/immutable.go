@@ -25,11 +25,14 @@ const (
 // Store returns once the bucket has the record that made an inode immutable, and all before it.
 var Store = wire.Method[InodeRequest, Stored]{ID: 460, Name: "store-immutable", Role: creds.ReadOnly, Confined: wire.ByInodes}
 
+// StoreChanges returns once the bucket has an inode's last change, and all before it. It needs level.StoredPaths.
+var StoreChanges = wire.Method[InodeRequest, Stored]{ID: 461, Name: "store-changes", Role: creds.Client, Confined: wire.ByInodes}
+
 // IsImmutable reports whether a file's bytes, or a directory's entries, can no longer change.
 func (a *Attr) IsImmutable() bool { return a.Fixed&FixedContents != 0 }
 
-// Thaw makes the attributes those of a mutable copy.
-func (a *Attr) Thaw() { a.Fixed, a.ImmutableAt = 0, 0 }
+// Thaw makes a file mutable. In a folder for publishing it can then be published again.
+func (a *Attr) Thaw() { a.Fixed, a.ImmutableAt = a.Fixed&WhenReadOnly, 0 }
 
 // IsSettled guesses that a lease on the inode will hold up no writer.
 func (a *Attr) IsSettled(now time.Time) bool {

@@ -11,12 +11,12 @@ import (
 //msgp:vartuple Ref CondemnRequest ArrivalsRequest ArrivalsReply
 //msgp:limit arrays:65536
 
-// A runner asks these of a folder's owner. They need level.GuardedJobs.
+// A folder's owner answers these. They need level.GuardedJobs.
 var (
 	// Condemn keeps a folder from being renamed until a job is over. It fails with ESTALE if the folder has left its parent.
 	Condemn = wire.Method[CondemnRequest, wire.Empty]{ID: 664, Name: "condemn", Role: creds.Node}
 	// Arrivals tells what has been given a name in a folder, which a walk may have missed.
-	Arrivals = wire.Method[ArrivalsRequest, ArrivalsReply]{ID: 665, Name: "arrivals", Role: creds.Node}
+	Arrivals = wire.Method[ArrivalsRequest, ArrivalsReply]{ID: 665, Name: "arrivals", Role: creds.Client, Confined: wire.ByInodes}
 )
 
 // Ref names a job, which is on the shard of Dir. The zero Ref names none.

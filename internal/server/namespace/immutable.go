@@ -31,8 +31,12 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	case add != 0 && add != fsop.WhenReadOnly && add&^fsop.FixedAttrs != fsop.FixedContents,
 		add != 0 && (node.Parent == node.Ino || node.Ino == req.Confined.Top()):
 		err = syscall.EINVAL
+	case req.Fix.UnmovedSince != 0 && node.Named > req.Fix.UnmovedSince:
+		err = syscall.ESTALE
 	case add&^node.Fixed != 0 && !req.User.Owns(&node.Attr):
 		err = syscall.EPERM
+	case add&^node.Fixed&fsop.FixedContents != 0 && node.IsDir():
+		err = t.checkNoJobIn(node.Ino)
 	}
 	if err != nil {
 		return fsop.Attr{}, err

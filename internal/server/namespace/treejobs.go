@@ -1,9 +1,11 @@
 package namespace
 
 import (
+	"cmp"
 	"syscall"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -35,6 +37,21 @@ func (t *Txn) Jobs() (running []treejob.Job, _ error) {
 		t.Summary.Jobs--
 	}
 	return running, err
+}
+
+// checkNoJobIn fails with EBUSY if a job has its target in a folder, whose entries it must yet change.
+func (t *Txn) checkNoJobIn(dir ident.Ino) error {
+	if t.Summary.Jobs == 0 {
+		return nil
+	}
+	var busy error
+	err := each(t.Map, key(classJob), key(classJob+1), func(_ string, job treejob.Job) bool {
+		if !job.Status.Over && job.Target.Dir == dir {
+			busy = syscall.EBUSY
+		}
+		return busy == nil
+	})
+	return cmp.Or(err, busy)
 }
 
 // Job fails if the shard does not know of the job.

@@ -44,6 +44,7 @@ func (h *Host) serveClients() {
 	serveRollCalls(h, inodeShard)
 	servePleas(h)
 	handle(h, fsop.Store, inodeShard, storeImmutable)
+	handle(h, fsop.StoreChanges, inodeShard, storeChanges)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
 	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)
 	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)
