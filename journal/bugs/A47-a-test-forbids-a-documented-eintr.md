@@ -8,4 +8,7 @@
 
 **Fix.** The product is unchanged, since the request equals a plain write at that offset. The test repeats such a call, and fails if more than 3 of its 200 are refused. That is looser than none. A mount that never sees the flag of AIO still fails it.
 
+[A48](A48-an-append-without-the-lock-overwrites.md) later confirmed that such an append lets go of the inode's lock. To raise the size only under that lock would prevent the refusal, and was passed over by reasoning.
+The lock's holder may be waiting for the very change that is being announced, so the wait needs a limit, and a starved mount would refuse as before.
+
 **Cost.** None.

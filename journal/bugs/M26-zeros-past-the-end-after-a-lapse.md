@@ -10,7 +10,7 @@ The mount's own truncation has the same effect. So has its append: a round that 
 
 **Fix.** The mount refuses every fill that has a whole page past the end, whatever it believes of the kernel's size (`padsPages` in `frontend/mount/pages.go`). The kernel then asks for each page alone, and SIGBUS is the right answer for those past the end. In a model's trial, copies with whole pages of zeros fell from 53 in 9.5 million to none in 9.2 million. Two gentler forms still leaked.
 
-**Cost.** `sendfile`, `splice` and `copy_file_range` can fail with EIO while the file shrinks, where they gave zeros. The check `every-way` allows that only while such a truncation is under way. Such a copy can still have zeros in the rest of its last page. On ext4, 2,010 of 1.1 million copies beside truncations had zeros of either kind.
+**Cost.** `sendfile`, `splice` and `copy_file_range` can be refused while the file shrinks, where they gave zeros ([M32](M32-a-copy-fails-while-its-source-shrinks.md)). Such a copy can still have zeros in the rest of its last page. On ext4, 2,010 of 1.1 million copies beside truncations had zeros of either kind.
 
 **What failed first.** Three fixes were built before. The first differs from the final one in trusting the mount's idea of the kernel's size.
 

@@ -16,7 +16,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // lateBy has b make a change, and returns once a shows it. The reply is then still to reach b's kernel.
@@ -320,24 +319,9 @@ func TestAnUnseenTruncationFollowsAWriteThatHasShown(t *testing.T) {
 	a.wantContent("spool", "o")
 }
 
+// Many jobs append to the log, and another mount keeps emptying it. No call may fail, or take over 10 s.
 func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
 	devtest.Costly(t)
-	copies, refused := sendBesideTruncations(t)
-	if t.Logf("%d of %d copies got EIO", refused, copies); refused > copies/10 {
-		t.Error("that is more than M32 explains")
-	}
-}
-
-func TestNoCopyFailsWhileItsLogIsEmptied(t *testing.T) {
-	knownbug.OnRequest(t, "M32")
-	if copies, refused := sendBesideTruncations(t); refused > 0 {
-		t.Errorf("%d of %d copies got EIO", refused, copies)
-	}
-}
-
-// sendBesideTruncations copies a log that many jobs append to, and that another mount keeps emptying. It counts the copies
-// that get EIO. Any other error fails the test, and so does any call of over 10 s.
-func sendBesideTruncations(t *testing.T) (copies, refused int) {
 	a, b := twoMounts(t)
 	a.write("log", "")
 	var jobs errgroup.Group
@@ -357,14 +341,6 @@ func sendBesideTruncations(t *testing.T) (copies, refused int) {
 		repeat(f.open("log", os.O_WRONLY|os.O_APPEND), time.Millisecond, func(log *os.File) error { _, err := log.Write(make([]byte, 50)); return err })
 	}
 	repeat(b.open("log", os.O_WRONLY), 10*time.Millisecond, func(log *os.File) error { return log.Truncate(0) })
-	repeat(a.open("log", os.O_RDONLY), time.Millisecond, func(log *os.File) error {
-		copies++
-		if _, err := sent(log); !errors.Is(err, unix.EIO) {
-			return err
-		}
-		refused++
-		return nil
-	})
+	repeat(a.open("log", os.O_RDONLY), time.Millisecond, func(log *os.File) error { _, err := sent(log); return err })
 	must(t, jobs.Wait())
-	return copies, refused
 }

@@ -52,8 +52,6 @@ type way struct {
 	mapping word
 	// whole is set if POSIX has it see a write wholly or not at all.
 	whole bool
-	// copies is set if it copies from the kernel's pages, and so may get EIO for one that a truncation has just cut off.
-	copies bool
 	// read fills the caller's memory from one offset to another, and returns where it ended.
 	read func(f *file, from, to int) (end int, err error)
 }
@@ -67,9 +65,9 @@ var ways = []way{
 	{name: "io_uring with O_DIRECT", flag: unix.O_DIRECT, whole: true, read: (*file).uring},
 	{name: "a private mapping", mapping: unix.MAP_PRIVATE, read: (*file).load},
 	{name: "a shared mapping", mapping: unix.MAP_SHARED, read: (*file).load},
-	{name: "sendfile", copies: true, read: (*file).sendfile},
-	{name: "splice", copies: true, read: (*file).splice},
-	{name: "copy_file_range", copies: true, read: (*file).copyFileRange},
+	{name: "sendfile", read: (*file).sendfile},
+	{name: "splice", read: (*file).splice},
+	{name: "copy_file_range", read: (*file).copyFileRange},
 }
 
 // tools are what a caller sets up once.

@@ -263,11 +263,6 @@ func (a *actor) read(w *way, from int) {
 		if r.data, r.faulted = f.memory[:end], w.mapping != 0 && errors.Is(err, unix.EFAULT); r.faulted {
 			return nil
 		}
-		if w.copies && errors.Is(err, unix.EIO) && a.cutOffDuring(r, end) {
-			a.count("copies that were refused beside a shrink")
-			r.to = end // what it has copied is judged
-			return nil
-		}
 		return err
 	})
 	if err != nil || r.from == r.to {

@@ -172,20 +172,6 @@ func (s *sheet) possible(cell int, r *sight) []version {
 	return all[first:]
 }
 
-// cutOffDuring reports whether a truncation that was under way at some moment of a read has cut off the whole of the page at
-// an offset. Only such a page may be refused to a copy.
-func (s *sheet) cutOffDuring(r *sight, offset int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	cutsOff := func(v version) bool { return isAbsent(v) && v.size*cellSize <= offset/pageSize*pageSize }
-	for cell := range cells {
-		if slices.ContainsFunc(s.possible(cell, r)[1:], cutsOff) {
-			return true
-		}
-	}
-	return false
-}
-
 // judge returns what is wrong with a read.
 func (s *sheet) judge(r *sight) error {
 	s.mu.Lock()

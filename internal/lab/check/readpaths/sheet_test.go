@@ -112,23 +112,3 @@ func TestSIGBUSIsRightOnlyPastAnEnd(t *testing.T) {
 		t.Error("SIGBUS during a truncation failed")
 	}
 }
-
-func TestACopyMayBeRefusedOnlyAPageThatIsBeingCutOff(t *testing.T) {
-	s := &story{sheet: newSheet(1, "file", nil), copies: [][]byte{nil}}
-	s.make(write, 0, cells)
-	truncation := s.start(truncate, 0, pageSize/cellSize+1) // it leaves a part of the second page
-	mayRefuse := func(offset int) bool {
-		r := &sight{}
-		r.began, _ = s.now()
-		r.ended, _ = s.now()
-		return s.cutOffDuring(r, offset)
-	}
-	for offset, want := range map[int]bool{0: false, pageSize: false, 2*pageSize - 1: false, 2 * pageSize: true} {
-		if got := mayRefuse(offset); got != want {
-			t.Errorf("whether EIO at offset %d passes is %v", offset, got)
-		}
-	}
-	if s.finish(truncation, true, false); mayRefuse(2 * pageSize) {
-		t.Error("EIO passes after the truncation has been acknowledged")
-	}
-}
