@@ -22,6 +22,8 @@ The Go client, and a truncation by name, ask only about executable files and tak
 It misses a program that uses only pages which a later start has filled, and one that began under an earlier serving process. It also ends a program whose file was rewritten with the same bytes.
 `TestAProgramThatHasBeenOverwrittenRunsNoNewBytes` shows it.
 
+At first that killed sound programs: a tester, a model, saw 12 die in 264 installs on their own worker. The kernel keeps its writers out only after the reply to the start's open, so one can rightly finish in between. A start that meets a writer of its own mount is no longer checked (`TestAProgramThatIsWrittenHereAsItStartsRuns`).
+
 **A second design, built.** Hold the roll call at each write, whatever the mode. A writer that had opened first then got ETXTBSY. But 200 small writes took 294 ms where they took 158, in one run each, and a start can still come between the call and the write. It also refuses the wrong party: whoever starts a half-written program fails the build that is writing it. It was not kept.
 
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** `df` asks for those attributes only to learn the device, and health checks must not hang on it. The mount knew it by its thread's name, which any program can have.
 
-**Fix.** The thread must also run the system's own file: `df`, or one that holds all utilities, in `/bin`, `/usr/bin` or below `/usr/lib` (`RunsUtility` in `frontend/mount/thread/name.go`). That prints none of these attributes. Any other program waits for the cluster.
+**Fix.** The thread must also run an installed file: `df`, or one that holds all utilities, in a folder named `bin` or below `/usr/lib` (`RunsUtility` in `frontend/mount/thread/name.go`). That prints none of these attributes. Any other program waits for the cluster.
+
+At first only the system's folders counted, and a tester, a model, found that the `df` of another prefix hung. So an unrelated binary that is installed as `bin/df` still passes for it.
 
 To refuse the request would need no such list. But by our reading, `df PATH` gives up on a path that it cannot examine.
 

@@ -333,6 +333,7 @@ func (fs *fileSystem) setattr(r *request, n *node) error {
 	}
 	n.mu.Lock()
 	n.truncating += truncates
+	n.ownWriters.Add(uint64(truncates))
 	n.wake()
 	n.mu.Unlock()
 	attr, err := fs.changeAttr(r, n)

@@ -22,16 +22,15 @@ const openedToRun = 0x20
 // handle is an open file.
 type handle struct {
 	*fsclient.File
-	id     uint64
-	node   *node
-	flags  uint32
-	opener uint32 // its user
-	lost   uint64 // how many of the node's lost write-backs it has reported, or came after
-	trial  *trial // or nil
-	record *ledger.Record[handleRecord]
-	killed atomic.Bool // it has made an unclosed file, and the last process to close it was killed
-	// started is the file as it was when this process opened it to be run, or nil.
-	started atomic.Pointer[fsop.Inode]
+	id      uint64
+	node    *node
+	flags   uint32
+	opener  uint32 // its user
+	lost    uint64 // how many of the node's lost write-backs it has reported, or came after
+	trial   *trial // or nil
+	record  *ledger.Record[handleRecord]
+	killed  atomic.Bool           // it has made an unclosed file, and the last process to close it was killed
+	started atomic.Pointer[start] // or nil
 
 	// The node's lock guards these.
 	holders
@@ -133,7 +132,9 @@ func (fs *fileSystem) countHandle(h *handle, change int) {
 		n.readable += change
 	}
 	if h.writes() {
-		n.writable += change
+		if n.writable += change; change > 0 {
+			n.ownWriters.Add(1)
+		}
 		n.changers.setOpen(n.writable > 0)
 		n.ends.keep(fs.state.ledger, n.id, n.writable > 0)
 	}

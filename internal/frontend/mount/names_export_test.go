@@ -33,6 +33,7 @@ const (
 	AtLookup     = "lookup"      // before a look-up of the gate's name
 	AtChange     = "change"      // before an unlink, rmdir or rename of it
 	AtFallocate  = "fallocate"   // before any, with the name "file"
+	AtRun        = "run"         // before the reply to the open of a start, with the name "file"
 	AtWrite      = "write"       // before a write, with its offset for a name
 	AtReply      = "reply"       // between making the reply to a look-up and writing it, which is like a caller that wakes late
 	AtTimedReply = "timed-reply" // the same, for a reply that gives the name a timeout
@@ -55,7 +56,7 @@ func passGate(r *request, point string, nameAt int) {
 	if _, rest := fusedev.Parse[fuse.InHeader](r); point == AtWrite {
 		in, _ := fusedev.Parse[fuse.WriteIn](r)
 		name = fmt.Sprint(in.Offset)
-	} else if point != AtFallocate {
+	} else if point != AtFallocate && point != AtRun {
 		name, _ = fusedev.CutName(rest[nameAt:])
 	}
 	gate, unique := GatePath(os.Args[1], point, name), fmt.Sprint(r.Unique)
@@ -99,6 +100,8 @@ func init() {
 			return answer(fs, r, dir)
 		}
 	}
+
+	afterStart = func(r *request) { passGate(r, AtRun, 0) }
 
 	release := operations[fusedev.Release]
 	operations[fusedev.Release] = func(fs *fileSystem, r *request, n *node) error {

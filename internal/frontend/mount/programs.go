@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,8 @@ type program struct {
 	// the next start then needs no message.
 	unwritten bool
 	runLeases uint64 // It counts the runners' leases that have begun or ended.
+	// ownWriters counts this mount's opens for writing and truncations so far. It may be read without the lock.
+	ownWriters atomic.Uint64
 }
 
 // party is the handles on one side that are not being released. One that is bound to be refused never joins, so it refuses nobody.
@@ -124,6 +127,7 @@ func (p *programs) admit(r *request, h *handle) error {
 		if err := p.admitRunner(ctx, h); err != nil {
 			return err
 		}
+		defer afterStart(r)
 		return p.noteStart(ctx, h)
 	case r.Op() != fusedev.Open && h.flags&openedByMaker != 0:
 		if h.joinParty(); n.lastAttr().Mode&0o111 == 0 { // The watch takes the lease if the file stays open, and so does a chmod.
@@ -180,11 +184,27 @@ func (p *programs) admitRunner(ctx context.Context, h *handle) error {
 	return err
 }
 
-// noteStart records the version that an admitted handle runs.
+// afterStart lets a test make the reply to a start late.
+var afterStart = func(*request) {}
+
+// start is a file as it was when it was opened to be run.
+type start struct {
+	fsop.Inode
+	ownWriters uint64
+}
+
+// noteStart records the version that an admitted handle runs. The kernel keeps its own writers out only after the reply, so one of
+// them may still finish first. The version is unknown then.
 func (p *programs) noteStart(ctx context.Context, h *handle) error {
-	started, _, err := p.client.Contents(ctx, h.node.ino)
+	n := h.node
+	n.mu.Lock()
+	ownWriters, written := n.ownWriters.Load(), n.writable > 0 || n.truncating > 0 || n.writeLease != nil
+	if n.mu.Unlock(); written {
+		return nil
+	}
+	inode, _, err := p.client.Contents(ctx, n.ino)
 	if err == nil {
-		h.started.Store(&started)
+		h.started.Store(&start{inode, ownWriters})
 	}
 	return err
 }
@@ -193,7 +213,7 @@ func (p *programs) noteStart(ctx context.Context, h *handle) error {
 // rather than run parts of two versions. This goes by the chunks, since a salvage raises each DataVersion.
 func (p *programs) checkNotOverwritten(ctx context.Context, h *handle) error {
 	started := h.started.Load()
-	if started == nil {
+	if started == nil || started.ownWriters != h.node.ownWriters.Load() {
 		return nil
 	}
 	now, _, err := p.client.Contents(ctx, h.node.ino)

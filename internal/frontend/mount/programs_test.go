@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
 
@@ -147,4 +148,13 @@ func TestAProgramThatHasBeenOverwrittenRunsNoNewBytes(t *testing.T) {
 	_ = job.Wait() // Its state tells.
 	status, _ := job.ProcessState.Sys().(syscall.WaitStatus)
 	wantEqual(t, "the program's signal", status.Signal(), unix.SIGBUS)
+}
+
+// The kernel keeps writers out only once the open of a start has been answered.
+func TestAProgramThatIsWrittenHereAsItStartsRuns(t *testing.T) {
+	_, b := twoMounts(t, mount.RuleNoGates)
+	b.install("sleep")
+	finish := b.heldUp(mount.AtRun, "file", func() error { return exec.Command("env", b.path("sleep"), "0").Run() })
+	b.install("sleep")
+	must(t, finish())
 }

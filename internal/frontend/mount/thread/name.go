@@ -15,7 +15,7 @@ func (id ID) Name() string {
 	return strings.TrimSuffix(string(name), "\n")
 }
 
-// RunsUtility reports whether the thread is known to run the system's own utility of that name. Some systems have one file
+// RunsUtility reports whether the thread is known to run an installed utility of that name. Some systems have one file
 // for all of them, which goes by the name that it was started under.
 func (id ID) RunsUtility(name string) bool {
 	if id.Name() != name {
@@ -23,7 +23,7 @@ func (id ID) RunsUtility(name string) bool {
 	}
 	file, _ := id.link("exe")
 	folder, base := path.Split(file)
-	return (folder == "/bin/" || folder == "/usr/bin/" || strings.HasPrefix(folder, "/usr/lib/")) &&
+	return (path.Base(folder) == "bin" || strings.HasPrefix(folder, "/usr/lib/")) &&
 		slices.Contains([]string{name, "gnu" + name, "coreutils", "busybox"}, base)
 }
 
