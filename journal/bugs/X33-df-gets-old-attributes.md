@@ -10,6 +10,8 @@
 
 At first only the system's folders counted, and a tester, a model, found that the `df` of another prefix hung. So an unrelated binary that is installed as `bin/df` still passes for it.
 
+The test of that found an older fault. `df` hung if the root had changed just before the cut, since the path for changing folders came first and asked the cluster.
+
 To refuse the request would need no such list. But by our reading, `df PATH` gives up on a path that it cannot examine.
 
 **Cost.** A `df` that is installed elsewhere waits on a cut-off worker, as does one that a mount without root may not trace. Only GNU's was tried.

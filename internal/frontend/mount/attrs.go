@@ -270,6 +270,9 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil
 	}
+	if answerCutOffDF(fs, r, n) {
+		return nil
+	}
 	if attr, hot := fs.hotDir(n); hot {
 		call, err := r.Thread().WaitingCall()
 		if err == nil {
@@ -290,9 +293,6 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
 			return nil
 		}
-	}
-	if answerCutOffDF(fs, r, n) {
-		return nil
 	}
 	inode, lease, err := fs.statFor(r, n, seeks)
 	if err != nil {
