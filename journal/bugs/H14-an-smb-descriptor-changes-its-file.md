@@ -8,4 +8,7 @@
 
 **It is open.** The gateway sees an ordinary open and write. The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25. Both releases refuse `persistenthandles` with the packaged settings.
 
+Samba 4.25 can be made to offer persistent handles all the same, with `persistent handles = yes` and `smb3 share cap:CONTINUOUS AVAILABILITY = yes`. Linux then mounted with `persistenthandles`, and its write still landed in the worker's file.
+No default can refuse just this use, since the reopening looks like any other open.
+
 **Test.** `packaging.TestADescriptorKeepsItsFileWhenSMBReconnects`. It is marked, and needs Linux's clients, so CI skips it.

@@ -8,4 +8,6 @@
 
 **It is open.** The mount cannot tell the new connection's write from that of a client which never had a lock. Samba 4.17 and 4.25 refuse `persistenthandles` with the packaged settings. By `smbd/durable.c`, a handle with a lock is durable only with `posix locking = no`, under which no lock binds a worker.
 
+With persistent handles forced on, as for [H14](H14-an-smb-descriptor-changes-its-file.md), the lock bound a worker again once the client had reconnected. But it ends with Samba's process, so a worker can still use it in between. That gap was reasoned, and was not tried with this setting.
+
 **Test.** `packaging.TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt`. It is marked, and needs Linux's clients, so CI skips it.

@@ -11,3 +11,5 @@
 **Cost.** One unreadable folder holds up all deletions until it is mended or excluded.
 
 **Test.** `transfer.TestWhatHasMovedAndCannotBeReadKeepsItsCopy`.
+
+**A slip in the fix.** It also searched for other names before the deletions, and so made a name twice if its case had changed. The export then failed for no reason. Seeds beyond CI's ten showed that, as 14 did. The search now follows the deletions, and `transfer.TestAHardLinkMayChangeItsCase` covers it.

@@ -95,7 +95,7 @@ func (j *Job) startDeletions(ctx context.Context) bool {
 		if j.Shares > 1 {
 			j.copyMoved(ctx, waiting)
 		}
-		j.finishLinks(ctx)
+		j.finishLinks(ctx, false)
 	}
 	late := j.findLatecomers(ctx)
 	for _, n := range j.deletions.uncopied {

@@ -172,3 +172,12 @@ func TestAnExportSweepsPartialFilesWhateverItSelects(t *testing.T) {
 		s.sh("test ! -e ../out/shot/" + leftOver)
 	}
 }
+
+func TestAHardLinkMayChangeItsCase(t *testing.T) {
+	s := localStudio(t)
+	s.sh("echo one > skin; ln skin Rock")
+	s.copyLocally(plain)
+	s.sh("mv Rock rock")
+	s.copyLocally(transfer.Options{Delete: true})
+	s.sh("test ../out/rock -ef ../out/skin -a ! -e ../out/Rock")
+}

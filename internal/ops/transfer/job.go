@@ -228,7 +228,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 		})
 	}
 	j.walk(ctx, &folder{from: from, to: to, only: j.Only})
-	j.finishLinks(ctx)
+	j.finishLinks(ctx, true)
 	close(j.files)
 	workers.Wait()
 	return context.Cause(ctx)

@@ -53,8 +53,8 @@ func (j *Job) addLink(ctx context.Context, e *entry) {
 // finishLinks copies the files of which the walk has not met every name. If it has covered only a share or a list, or
 // what a deletion had blocked, the others may be elsewhere in the tree.
 // Each share that has one name of a file sees to them all, so none relies on another.
-func (j *Job) finishLinks(ctx context.Context) {
-	if len(j.links.waiting) > 0 && (j.Shares > 1 || j.Only != nil || len(j.deletions.blocked) > 0) {
+func (j *Job) finishLinks(ctx context.Context, afterDeletions bool) {
+	if len(j.links.waiting) > 0 && (j.Shares > 1 || j.Only != nil || afterDeletions && len(j.deletions.blocked) > 0) {
 		others, doubtful := j.findOtherNames(ctx, new(*j.tops.from))
 		j.walk(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: others, everyShare: true, doubtful: doubtful})
 	}

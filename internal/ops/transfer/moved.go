@@ -38,7 +38,7 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
 		moved.add(n.path())
 	}
 	j.walk(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: moved, everyShare: true})
-	j.finishLinks(ctx)
+	j.finishLinks(ctx, false)
 	for _, n := range s.found {
 		if old := j.findCopy(ctx, n); old == nil {
 			j.deletions.noteUncopied(n)
