@@ -29,12 +29,18 @@ func TestAUserWhoMayNotEnterTheRootCannotMountForOthers(t *testing.T) {
 	}
 }
 
-func TestAccessCallsNoImmutableFileWritable(t *testing.T) {
+// The kernel has the name and the attributes, and asks nothing.
+func TestAccessCallsNoFileInAnImmutableFolderWritable(t *testing.T) {
 	knownbug.Open(t, "Y9", "<nil>, want operation not permitted")
 	a, b := twoMounts(t)
-	a.write("texture", "")
-	a.makeImmutable("texture")
-	wantError(t, unix.Access(b.path("texture"), unix.W_OK), unix.EPERM)
+	a.mkdirs("published")
+	a.write("published/texture", "")
+	a.makeImmutable("published")
+	for range untilItShows {
+		coolDown()
+		b.stat("published/texture")
+		wantError(t, unix.Access(b.path("published/texture"), unix.W_OK), unix.EPERM)
+	}
 }
 
 func TestNoOtherWorkerPublishesAFileThatHasLostUnsavedWrites(t *testing.T) {

@@ -46,6 +46,7 @@ type attrCache struct {
 	attrExpiry clock.Instant  // after it, the kernel asks again
 	expiring   bool           // it is among the expiries
 	attrHot    clock.Instant  // until it, there are no timeouts
+	askedUntil clock.Instant  // the same for an immutable inode
 	unleased   time.Duration  // how long the last refusal of a lease made a directory hot
 	creator    thread.ID      // whose open made the file, until the first GETATTR or timeout
 }
@@ -281,8 +282,8 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		if err == nil && call.OnlyWalks() {
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err
-			} else if fs.barsAccess(r, &attr) {
-				return unix.EACCES
+			} else if err = checkAccessCall(fs.client, r, &attr); err != nil {
+				return err
 			}
 			if err = fs.settleAccess(r, n, &attr); err != nil {
 				return err
@@ -298,8 +299,8 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
-	if fs.barsAccess(r, &inode.Attr) {
-		return unix.EACCES
+	if err = checkAccessCall(fs.client, r, &inode.Attr); err != nil {
+		return err
 	}
 	if err = fs.settleAccess(r, n, &inode.Attr); err != nil {
 		return err

@@ -136,7 +136,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 		inPlace = false
 		fs.mayHaveMoved(child)
 	}
-	mustAsk := barred || fs.barsAccess(r, &inode.Attr)
+	mustAsk := barred || checkAccessCall(fs.client, r, &inode.Attr) != nil
 	if !inPlace || mustAsk {
 		lease = fsclient.Lease{}
 	}
@@ -153,6 +153,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 	}
 	if mustAsk {
 		fs.dropAttr(child) // so that the caller's next step asks
+		fs.immutables.askAgain(child)
 	}
 	timed := inPlace && !fs.servesSamba.Load()
 	if timed && !mustAsk && finalIn != nil && fs.immutables.keepsNameOf(&inode.Attr) {

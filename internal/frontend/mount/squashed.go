@@ -11,7 +11,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -45,24 +44,6 @@ func (fs *fileSystem) checkSquashed(r *request, n *node, want uint32) error {
 		return unix.EACCES
 	}
 	return err
-}
-
-// barsAccess reports whether a request is part of an access or a chdir to which the kernel would wrongly say yes. A directory's
-// check may as well be a step of the path, so that takes the caller's stack.
-func (fs *fileSystem) barsAccess(r *request, attr *fsop.Attr) bool {
-	if r.Uid != 0 && r.Gid != 0 || !fs.client.Facts().SquashRoot {
-		return false
-	}
-	if call, err := r.Thread().AwaitCall(r.Context()); err != nil || !squashingBars(r, attr, call.AsksAccess()) {
-		return false
-	}
-	switch stage := stageOf(r); {
-	case stage == thread.Stacked, stage == thread.Walking:
-		return false
-	case attr.IsDir() && r.Op() == fusedev.Getattr:
-		return stage == thread.Arrived
-	}
-	return true
 }
 
 // isClosedToRoot reports whether a node is a directory that a squashed root may not enter. The kernel must ask before each
