@@ -10,7 +10,11 @@
 
 **A second part.** The kernel asks for a file's capabilities before it truncates, and pages can still be written back then. The truncating mount now gives its write lease up at that request (`yieldPages` in `frontend/mount/stores.go`), so the other gets a lease and the truncation waits for it. That is the finder's case. At first it left out an open with `O_TRUNC`, as a tester of the fix, a model, showed (`TestAFileThatIsReadShrinksWhenAnOpenEmptiesAMappedFile`).
 
-**What remains.** A file that is still open for reading, if the write lease is held all the same: after `fallocate` the kernel does not ask, and a fault can take the lease again before the truncation. And by reading, a mount that has the file open `O_RDWR` is waited for only 10 ms, which was enough in 40 tries on one machine. The mount is told of no `mmap`, so a fill can come at any time. Lowering with no lease all the same was passed over: the fill cannot be refused without SIGBUS, and once it is answered a store can save the cleared bytes. That would trade a wrong size for lost data.
+**A third part.** A backed mount's mappings use the backing file's pages, which this size does not touch. So only a fill of the file's own pages now calls for the lease (`TestABackedFileThatIsMappedShrinksWithAnUnannouncedTruncation`, seen to fail without it).
+
+**What failed.** We built the lowering with no lease, and refused any fill whose new bytes the kernel might be waiting to clear. A job kept truncating and regrowing a file. Beside an idle mapping all 498 sizes were right, where all 395 had been old. But beside a busy one, 15 reads of a byte that never changed got SIGBUS in 10 rounds, and a round took up to 4 s. To lower only while no fill is under way left that case its old sizes, and by reasoning only makes the SIGBUS rarer.
+
+**What remains.** A file that is still open for reading, and has been sent, or mapped on a mount that is not backed. It lags if the write lease is held all the same: after `fallocate` the kernel does not ask, and a fault can take the lease again before the truncation. And by reading, a mount that has the file open `O_RDWR` is waited for only 10 ms, which was enough in 40 tries on one machine. The mount is told of no `mmap`, so a fill can come at any time. Lowering with no lease all the same was passed over: the fill cannot be refused without SIGBUS, and once it is answered a store can save the cleared bytes. That would trade a wrong size for lost data.
 
 **Test.** `mount.TestALogThatIsNoLongerReadShrinksWithAMappedFilesTruncation` and `TestAFileThatIsReadShrinksWithAMappedFilesTruncation`, each seen to fail without its part. `TestAFileThatIsReadShrinksWithAnUnannouncedTruncation` is expected to fail.
 

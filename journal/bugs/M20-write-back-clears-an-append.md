@@ -14,10 +14,20 @@
 
 The kernel's ctime cannot serve as the proof, since a racing `stat` can bring it first.
 
-**What remains.** Such a store is still lost if the caller gets no processor for 8 s, or for 2 to 4 s if the mount cannot see it. So it is beside a truncation, which may need the page to land, and beside the mount's own writes if the caller goes on running. The job must have learnt of the new bytes by other means than `stat`, which waits. [M22](M22-first-store-saves-zeros.md) was a case that the first fix missed.
+[M22](M22-first-store-saves-zeros.md) was a case that the first fix missed.
 
-**Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`, `mount.TestAReplyThatIsSecondsLateDiscardsNoStore`. `mount.TestAnUnseenReplyThatIsSecondsLateDiscardsNoStore` shows what remains, and is marked as expected to fail.
+**A third fix.** Those waits end, and the store was then lost with no error. With real processes, one worker appended, and a job on another stored into each new record without `stat`, beside a starved loop of `pwrite` and `futimens`. Of 687 stores, 5 were lost though `fsync` succeeded. There are three parts.
 
-**Cost.** A fault can wait for a late `chmod`, `futimens` or `link` on its mount.
+- Each such loss ends in a write-back that stops inside a page, short of the bytes that the page was filled with. The mount now counts that as a lost write-back, so `msync`, `fsync` and `close` give EIO. With only this, the load had no silent loss and 8 errors in 467 stores. Another, which stored only before the old end, had 9 needless errors in 585.
+- A reply whose size the kernel already has waits for no page. So it has landed once its caller has run, and the fill needs no other proof. Both loads then had no loss and no error, in 392 and 413 stores. Each figure is from one run of 15 s.
+- A fill that may store is refused while a reply may lower the size into its bytes (`admitStores` in `frontend/mount/changes.go`). No write-back tells of a page that is discarded whole.
+
+At first only whole pages were refused. The new test then failed in 26 runs of 30, with zeros in place of the appended bytes, and so did the code from before this fix. A lapse had raised the size while the truncation waited for the last page, so the write-back of that cleared page was not cut short.
+
+**What remains** is an error, and no silent loss. A store gets SIGBUS beside its own mount's truncation. A later `msync` gets EIO if the late caller is unseen, or has had no processor for 8 s. The mount cannot see the page, so it gives that error even if every store lay before the old end.
+
+**Test.** `mount.TestAWriteBackBesideALateChmodClearsNoAppend`, `TestAReplyThatIsSecondsLateDiscardsNoStore`, `TestAnUnseenReplyThatIsSecondsLateLosesNoStoreSilently` and `TestALateReplyToATruncationLosesNoStoreSilently`. The last two were seen to fail without the third fix. `TestAnUnseenReplyThatIsSecondsLateDiscardsNoStore` shows what remains, and runs on request.
+
+**Cost.** A fault can wait for a late `chmod`, `futimens` or `link` on its mount. One that is refused first holds the truncation up for about 1.5 s.
 
 **By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

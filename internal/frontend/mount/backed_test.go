@@ -349,3 +349,29 @@ func TestMappingsWithoutBackingFiles(t *testing.T) {
 		t.Run(name, test)
 	}
 }
+
+// After fallocate the kernel gives no notice of a truncation, so that mount keeps its write lease throughout.
+func TestABackedFileThatIsMappedShrinksWithAnUnannouncedTruncation(t *testing.T) {
+	needBacking(t)
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t, mount.RuleRefuseStores), startMount(t, mount.RuleShortSettling))
+	round, inARow := 0, 0
+	eventually(t, "the size has followed at once, five times in a row", func() bool { // Nobody waits for a starved mount.
+		round++
+		name := fmt.Sprint(round)
+		a.write(name, "a long log")
+		log, seen := b.mapFile(name, os.O_RDONLY, 1)
+		peek(seen, 0)
+		file, view := a.mapFile(name, os.O_RDWR, 1)
+		must(t, unix.Fallocate(int(file.Fd()), 0, 0, 1))
+		poke(t, view, 0, "A")
+		must(t, file.Truncate(2))
+		size := kernelsSize(t, log)
+		wantEqual(t, "the stored byte", peek(seen, 0), "A")
+		if size != 2 {
+			inARow = -1
+		}
+		inARow++
+		return inARow == 5
+	})
+}

@@ -61,6 +61,7 @@ type fileChange struct {
 	awaited bool      // the mount has asked for the lock
 	ran     bool      // the caller has run since the reply, and so has set the size, though it may yet wait for a page
 	raises  bool      // nothing else gives the kernel its size
+	idle    bool      // the kernel has its size before the reply, and so has no page to clear
 }
 
 // changeFile makes a change to an inode. The attributes that it returns have the newest size.
@@ -141,6 +142,7 @@ func (n *node) expectLanding(c *fileChange, attr *fsop.Attr) {
 	grows := tooSmall || before < n.size
 	c.raises = grows && c.op == fusedev.Write && c.reach >= n.size && !n.used && !c.mayNotReach
 	n.tooSmall = grows && !c.raises
+	c.idle = c.under == nil && !tooLarge && !n.stranded && !n.spoilt && before <= n.size
 	n.landing, c.ctime = c, attr.Ctime
 	n.replies++
 }
@@ -301,13 +303,44 @@ func (s *sizes) makeRoom(ctx context.Context, n *node, end uint64) error {
 		s.askForLock(n)
 		over := func() bool { return n.landing != c || n.sizePush != nil && n.sizePush.blocked }
 		n.awaitFor(ctx, callerTimeout, func() bool { return over() || c.caller == 0 || c.ran })
-		if !c.resizes && leaseClock.Now().Sub(n.wroteAt) > clock.LeaseTerm {
+		if n.landing == c && c.ran && c.idle && !c.resizes && !n.tooLarge {
+			n.landed()
+		} else if !c.resizes && leaseClock.Now().Sub(n.wroteAt) > clock.LeaseTerm {
 			n.awaitFor(ctx, callerTimeout/4, over)
 		}
+	}
+	if n.mayClear(end) { // It may have landed long ago, so the proof gets time before the fill is refused.
+		s.askForLock(n)
+		limit := callerTimeout / 4
+		if n.landing.resizes { // It may be waiting for this page.
+			limit /= 4
+		}
+		n.awaitFor(ctx, limit, func() bool { return !n.mayClear(end) })
 	}
 	n.mu.Unlock()
 	s.growKernel(n)
 	return nil
+}
+
+// mayClear reports whether a reply may be on its way that lowers the kernel's size, and so clears bytes before an end. It needs n.mu.
+func (n *node) mayClear(end uint64) bool {
+	c := n.landing
+	return c != nil && c.setsSize && (!c.idle || n.tooLarge) && min(end, n.size) > c.reach
+}
+
+// admitStores comes last before the answer to a fill. It reports false for pages that may be cleared in that way, since a store would
+// be lost, or would save the zeros. A page that is only cut short by the kernel's size is left to writeBack.
+func (n *node) admitStores(end uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.writeLease == nil || len(n.storing) == 0 {
+		return true
+	}
+	if n.mayClear(end) {
+		return false
+	}
+	n.filledTo = max(n.filledTo, min(end, n.size))
+	return true
 }
 
 // lockPassed is called for each request that is sent under the inode's lock. An asynchronous one may be handled after

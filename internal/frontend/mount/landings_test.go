@@ -93,6 +93,41 @@ func TestAReplyThatIsSecondsLateDiscardsNoStore(t *testing.T) {
 	wantStoreAfterLateChmod(twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough))
 }
 
+// The mount can see neither the caller, nor whether the inode's lock has passed to a write that waits for the page.
+func TestAnUnseenReplyThatIsSecondsLateLosesNoStoreSilently(t *testing.T) {
+	needStores(t)
+	t.Parallel()
+	a, b := inNewFolder(t, startMount(t), startBoxed(t, mount.RulePromptSizes, mount.RulePromptEnough))
+	wantStoreKeptOrReported(a, b, "old", 3, func(file *os.File) error { return file.Chmod(0o600) })
+}
+
+func TestALateReplyToATruncationLosesNoStoreSilently(t *testing.T) {
+	needStores(t)
+	a, b := twoMounts(t, mount.RulePromptSizes, mount.RulePromptEnough)
+	for _, size := range []int64{pageBytes, 3} { // The kernel then discards the store's page, or clears a part of it.
+		wantStoreKeptOrReported(a, b, strings.Repeat("o", 2*pageBytes), size, func(file *os.File) error { return file.Truncate(size) })
+	}
+}
+
+// wantStoreKeptOrReported stores into what a has appended, while the reply to a change of b's, which leaves some size, is on its way.
+func wantStoreKeptOrReported(a, b folder, old string, size int64, change func(*os.File) error) {
+	t, name := a.t, fmt.Sprint(size)
+	a.write(name, "")
+	defer withoutForks(t)()
+	file, view := b.mapFile(name, os.O_RDWR, 2*pageBytes)
+	writeAt(t, file, 0, old)
+	log, before, appended := a.open(name, os.O_WRONLY|os.O_APPEND), a.stat(name).Ctim, make(chan error, 1)
+	changed := lateBy(func() error { return change(file) }, func() bool { return a.stat(name).Ctim != before })
+	go func() { appended <- errorOf(log.WriteString("new")) }()
+	eventually(t, "the append shows", func() bool { return a.stat(name).Size > size })
+	refusal := copyMemory(view[size+1:size+2], []byte("E"))
+	must(t, errors.Join(<-changed, <-appended))
+	if refusal == nil && file.Sync() == nil {
+		wantEqual(t, "what follows the old end", string(a.content(name)[size:]), "nEw")
+	}
+	wantEqual(t, "whether the other bytes are whole", strings.EqualFold(string(a.content(name)), old[:size]+"new"), true)
+}
+
 func wantStoreAfterLateChmod(a, b folder) {
 	t := a.t
 	a.write("log", "old")

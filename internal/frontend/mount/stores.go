@@ -51,6 +51,7 @@ type stores struct {
 	// stopAsking ends the fills' wait for a lease, or is nil. They would wait out one that is recalled, though a call has it that waits for them.
 	stopAsking context.CancelFunc
 	filled     map[uint64]struct{} // in units of probeSize, since the last drop
+	filledTo   uint64              // the end of the bytes that those fills have given, as far as the file still has them
 
 	writeBacks []*writeBack // that are not durable yet, oldest first
 	inFlight   *semaphore.Weighted
@@ -304,6 +305,12 @@ func (fs *fileSystem) writeBack(n *node, data []byte, offset uint64) error {
 		n.lost++
 		n.saveStores()
 		return unix.EIO
+	}
+	if end := offset + uint64(len(data)); end%pageSize != 0 && end < n.filledTo {
+		// The kernel has cut the page at a size that was too small, and cleared the rest. Nobody can tell what that had.
+		fs.log.Error("stores through a mapping may be lost, since the kernel's size has lagged behind an append", "inode", n.ino, "offset", end)
+		n.lost++
+		n.saveStores()
 	}
 	w := fs.beginWriteBack(n, bytes.Clone(data), offset)
 	for !w.done && fs.ctx.Err() == nil {
