@@ -30,4 +30,4 @@ The Go client waits in the same way. It must first learn whether the name is a f
 The path still lags for two renames that cross, on a mount that is frozen or cut off, and for a folder that is not among the 64 last used. Relative paths are right at once.
 
 ## Tests
-`mount.TestGetcwdFollowsAnotherMountsMoveAtOnce`, `TestGetcwdFollowsTheGoClientsMoveAtOnce` and `TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn`. `TestGetcwdFollowsAMoveWhileItsMountIsFrozen` is expected to fail.
+`mount.TestGetcwdFollowsAnotherMountsMoveAtOnce`, `TestGetcwdFollowsTheGoClientsMoveAtOnce` and `TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn`. `TestGetcwdFollowsAMoveWhileItsMountIsFrozen` and `TestGetcwdFollowsTheMoveOfAFolderThatHasLongBeenIdle` are expected to fail.

@@ -34,7 +34,7 @@ But just after a rename had returned, an open with `O_PATH` still found the old 
 That kernel keeps the mounts if the entry moves before the answer. So a look-up which finds that a name no longer stands for the kernel's folder now waits until the mount has moved it, for 3 s at most (`frontend/mount/submounts.go`).
 In the race above, 15 mounts of 15 were lost without the wait, and none of 60 with it. We have not read that kernel's source, so why it keeps them is only observed.
 
-A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does, or if the caller is unseen. Nor does it unless the mount's own namespace has something mounted on the tree. The mount's own renames have not changed.
+A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does. An unseen caller waits, and loses those 3 s if it has such a lock. Nor does it unless the mount's own namespace has something mounted on the tree. The mount's own renames have not changed.
 
 **Cost.** A look-up of such a name reads the table of mounts, and on a tree with mounts it waits for the move. That was not timed.
 
@@ -42,8 +42,8 @@ A look-up does not wait if its caller may hold a lock that the move needs, as on
 Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
 
 ## Test
-`TestAWalkThroughAFoldersOldNameWaitsForItsMountsToMove`, with a twin that leaves the rule out.
+`TestAWalkThroughAFoldersOldNameWaitsForItsMountsToMove`, with a twin that leaves the rule out, and one for an unseen caller.
 
-`TestAWalkThroughAFoldersOldNameLeavesItsMounts` has an unseen caller, and is expected to fail. It stages both orders of the walk's answer and the entry's move.
+`TestAWalkThroughAFoldersOldNameLeavesItsMounts` has a caller that holds the lock, and is expected to fail. It stages both orders of the walk's answer and the entry's move.
 At first it staged only the one in which the entry has moved, and so passed under Linux 7.3, where the unstaged race still lost 12 mounts of 15.
 The other order needs only `d_invalidate`, which NFS meets in the same way.

@@ -266,11 +266,11 @@ func TestMountsThatPollEachOtherMakeProgress(t *testing.T) {
 
 // staleAfterFirstLookup has a change a file's mode while its attributes are on their way to b's kernel, which has no inode
 // to drop them from yet. It reports whether b ever keeps the old mode.
-func staleAfterFirstLookup(a, b folder) bool {
+func (k inodeKind) staleAfterFirstLookup(a, b folder) bool {
 	dir := b.open(".", os.O_RDONLY)
 	for round := range 30 {
 		name := fmt.Sprint(round)
-		a.write(name, "")
+		k.make(a, name)
 		changed := make(chan error)
 		time.AfterFunc(10*time.Millisecond, func() { changed <- os.Chmod(a.path(name), 0o600) })
 		fd, err := unix.Openat(int(dir.Fd()), name, unix.O_PATH, 0)
@@ -283,9 +283,11 @@ func staleAfterFirstLookup(a, b folder) bool {
 }
 
 func TestAChangeOvertakesAFirstLookup(t *testing.T) {
-	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RuleUntimedAttrs, mount.RulePromptLookup, mount.RuleUntimedFirst)), false)
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		wantEqual(t, "whether the mode was stale", kind.staleAfterFirstLookup(twoMounts(t, kind.without(mount.RulePromptLookup, mount.RuleUntimedFirst)...)), false)
+	})
 }
 
 func TestWithoutRepeatingADropAFirstLookupSticks(t *testing.T) {
-	wantEqual(t, "whether the mode was stale", staleAfterFirstLookup(twoMounts(t, mount.RuleUntimedAttrs, mount.RulePromptLookup, mount.RuleUntimedFirst, mount.RuleRepeatDrop)), true)
+	wantEqual(t, "whether the mode was stale", timedFile.staleAfterFirstLookup(twoMounts(t, mount.RuleUntimedAttrs, mount.RulePromptLookup, mount.RuleUntimedFirst, mount.RuleRepeatDrop)), true)
 }

@@ -3,7 +3,6 @@ package mount_test
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,15 +29,15 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	knownbug.Open(t, "U7", "scratch: no such file or directory")
 	needRoot(t)
-	renamer, walker := startMount(t), startBoxed(t, mount.RuleNoGates) // an unseen caller may hold a lock, so it cannot wait for the move
+	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates)
 	walk := func(f folder, name string) error { return unix.Stat(f.path(name), new(unix.Stat_t)) }
 	t.Run("before the move", func(t *testing.T) {
 		a, b := inNewFolder(t, renamer, walker)
 		a.mkdirs("old/tmp")
 		b.mountBelow("old/tmp")
-		finishMove := b.heldUp(mount.AtLookup, "new", func() error { return cmp.Or(a.rename("old", "new"), walk(b, "new")) })
-		eventually(t, "the old name is gone", func() bool { return errors.Is(walk(b, "old"), unix.ENOENT) })
-		must(t, finishMove())
+		finishWalk := b.heldUp(mount.AtLookup, "old", func() error { return unix.Unlink(b.path("old")) }) // with a lock that the move needs
+		must(t, a.rename("old", "new"))
+		wantError(t, finishWalk(), unix.ENOENT)
 		b.wantContent("new/tmp/scratch", "local")
 	})
 	t.Run("after the move", func(t *testing.T) {
@@ -118,12 +117,43 @@ func TestTheNewOwnerOfAFolderIsNotRefusedByAMountThatHasMissedTheChown(t *testin
 	knownbug.Open(t, "S13", "operation not permitted")
 	needRoot(t)
 	a, b := inNewFolder(t, startMount(t), startMount(t))
-	a.mkdirs("shot")
-	held := fmt.Sprint("/proc/self/fd/", b.open("shot", unix.O_PATH).Fd())
-	b.freeze(t)
-	must(t, os.Chown(a.path("shot"), present, present))
-	defer time.AfterFunc(30*time.Second, func() { _ = b.process.Process.Signal(unix.SIGCONT) }).Stop()
-	must(t, as(present, present, nil, func() error { return unix.Chmod(held, 0o700) }))
+	for round := range untilItShows / 10 {
+		name := fmt.Sprint(round)
+		a.mkdirs(name)
+		held := b.open(name, unix.O_PATH)
+		b.freeze(t)
+		thaw := time.AfterFunc(30*time.Second, func() { _ = b.process.Process.Signal(unix.SIGCONT) })
+		must(t, chmodAsNewOwner(a, name, held))
+		thaw.Stop()
+		b.signal(t, unix.SIGCONT)
+	}
+}
+
+func TestTheNewOwnerOfAFolderThatHasLongBeenIdleCanChmodItAtOnce(t *testing.T) {
+	knownbug.Open(t, "S13", "operation not permitted")
+	needRoot(t)
+	a, b := twoMounts(t)
+	for round := range 200 {
+		name := fmt.Sprint(round)
+		must(t, chmodAsNewOwner(a, name, holdAndLeaveIdle(a, b, name)))
+	}
+}
+
+func chmodAsNewOwner(a folder, name string, held *os.File) error {
+	must(a.t, os.Chown(a.path(name), present, present))
+	return as(present, present, nil, func() error { return unix.Chmod(fmt.Sprint("/proc/self/fd/", held.Fd()), 0o700) })
+}
+
+// holdAndLeaveIdle has b hold a new folder, and then use more others than it keeps track of.
+func holdAndLeaveIdle(a, b folder, name string) *os.File {
+	a.mkdirs(name)
+	held := b.open(name, unix.O_PATH)
+	for i := range 200 {
+		other := fmt.Sprint("other", i)
+		a.mkdirs(other)
+		b.stat(other)
+	}
+	return held
 }
 
 // The kernel sends the same INTERRUPT for a timer, whose call must go on waiting.
@@ -179,12 +209,26 @@ func wantNoAccessToAHeldFolder(t *testing.T, flags, rounds int) {
 func TestGetcwdFollowsAMoveWhileItsMountIsFrozen(t *testing.T) {
 	knownbug.Open(t, "N25", "the path is")
 	a, b := twoMounts(t)
-	a.mkdirs("old")
-	inside := b.open("old", os.O_RDONLY)
-	b.freeze(t)
+	a.mkdirs("0")
+	inside := b.open("0", os.O_RDONLY)
 	defer b.signal(t, unix.SIGCONT)
-	must(t, a.rename("old", "new"))
-	wantEqual(t, "the path", pathOf(t, inside), b.path("new"))
+	for round := range 20 {
+		b.freeze(t)
+		must(t, a.rename(fmt.Sprint(round), fmt.Sprint(round+1)))
+		wantEqual(t, "the path", pathOf(t, inside), b.path(fmt.Sprint(round+1)))
+		b.signal(t, unix.SIGCONT)
+	}
+}
+
+func TestGetcwdFollowsTheMoveOfAFolderThatHasLongBeenIdle(t *testing.T) {
+	knownbug.Open(t, "N25", "the path is")
+	a, b := twoMounts(t)
+	for round := range untilItShows {
+		from, to := fmt.Sprint("old", round), fmt.Sprint("new", round)
+		inside := holdAndLeaveIdle(a, b, from)
+		must(t, a.rename(from, to))
+		wantEqual(t, "the path", pathOf(t, inside), b.path(to))
+	}
 }
 
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld(t *testing.T) {
@@ -207,7 +251,7 @@ func wantFreshFolderAfterAFreeze(t *testing.T, flags int) {
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {
 	t.Parallel()
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)) // a frozen one drops nothing
-	wantEqual(t, "the mode", modeAfterWaking(a, b, true, outsleepTheLease), 0o600)
+	wantEqual(t, "the mode", modeAfterWaking(a, b, inodeKind{}, true, outsleepTheLease), 0o600)
 }
 
 // At each moment the rename would succeed.

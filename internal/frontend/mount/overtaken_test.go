@@ -65,20 +65,29 @@ func overtakenNames(t *testing.T, a, b, renamer folder, create func(name string)
 }
 
 func TestALateTimeoutDoesNotFollowARename(t *testing.T) {
-	forEachOvertaking(t, func(t *testing.T, stale int) { wantEqual(t, "the stale names", stale, 0) })
+	forEachOvertaking(t, wantNoStaleName, nil)
 }
+
+// A mount that follows the last rename drops the old name anyway, which could hide a stale one.
+var unawaited = []*rule.Rule{mount.RuleAwaitFollowers}
+
+func TestALateTimeoutDoesNotFollowARenameThatAwaitsNobody(t *testing.T) {
+	forEachOvertaking(t, wantNoStaleName, unawaited)
+}
+
+func wantNoStaleName(t *testing.T, stale int) { wantEqual(t, "the stale names", stale, 0) }
 
 func TestWithoutAwaitingItsStartATimeoutFollowsARename(t *testing.T) {
 	judge := func(t *testing.T, stale int) { wantEqual(t, "whether a name was stale", stale > 0, true) }
-	forEachOvertaking(t, judge, mount.RuleAwaitName, mount.RuleUntimedFiles)
+	forEachOvertaking(t, judge, unawaited, mount.RuleAwaitName, mount.RuleUntimedFiles)
 }
 
-func forEachOvertaking(t *testing.T, judge func(t *testing.T, stale int), omitted ...*rule.Rule) {
+func forEachOvertaking(t *testing.T, judge func(t *testing.T, stale int), omittedThere []*rule.Rule, omitted ...*rule.Rule) {
 	t.Parallel()
 	omitted = append(omitted, mount.RulePromptForAll, mount.RuleShortFolderTimeout)
-	mounts := func(t *testing.T) (a, b folder) { // A mount that follows the last rename would drop the old name anyway.
+	mounts := func(t *testing.T) (a, b folder) {
 		t.Parallel()
-		return inNewFolder(t, startMount(t, mount.RuleAwaitFollowers), startMount(t, omitted...))
+		return inNewFolder(t, startMount(t, omittedThere...), startMount(t, omitted...))
 	}
 	t.Run("of a file here", func(t *testing.T) {
 		a, b := mounts(t)
@@ -141,32 +150,38 @@ func TestARenameIsNotLostToAMoveThereAndBack(t *testing.T) {
 
 // The caller wakes after its timeout should have ended, and starts it then.
 func TestACallerThatWakesLateKeepsNoOldAttributes(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleNoGates)
-	wantEqual(t, "the mode", modeAfterWaking(a, b, false, outsleepTheTimeout), 0o600)
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		a, b := twoMounts(t, kind.without(mount.RuleNoGates)...)
+		wantEqual(t, "the mode", modeAfterWaking(a, b, kind, false, outsleepTheTimeout), 0o600)
+	})
 }
 
 // As if the kernel had just let the file go. The change can wait only for as long as b's lease lasts, which may be too short.
 func TestAChangeWaitsForALateCallerThatBringsItsFile(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleNoGates, mount.RuleUntimedFirst)
-	for try := range 10 {
-		a, b := a.below(fmt.Sprint(try)), b.below(fmt.Sprint(try))
-		if a.mkdirs("."); modeAfterWaking(a, b, false, outsleepTheTimeout) == 0o600 {
-			return
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		a, b := twoMounts(t, kind.without(mount.RuleNoGates, mount.RuleUntimedFirst)...)
+		for try := range 10 {
+			a, b := a.below(fmt.Sprint(try)), b.below(fmt.Sprint(try))
+			if a.mkdirs("."); modeAfterWaking(a, b, kind, false, outsleepTheTimeout) == 0o600 {
+				return
+			}
 		}
-	}
-	t.Fatal("the caller always kept the old mode")
+		t.Fatal("the caller always kept the old mode")
+	})
 }
 
 func outsleepTheTimeout(<-chan struct{}) { time.Sleep(1300 * time.Millisecond) }
 
 func TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes(t *testing.T) {
-	t.Parallel()
-	for name, known := range map[string]bool{"of a new file": false, "of a known file": true} {
-		t.Run(name, func(t *testing.T) {
-			a, b := twoMounts(t, mount.RuleUntimedAttrs, mount.RuleNoGates, mount.RuleDropAttr) // as if it were cut off
-			wantEqual(t, "the mode", modeAfterWaking(a, b, known, outsleepTheLease), 0o600)
-		})
-	}
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		t.Parallel()
+		for name, known := range map[string]bool{"of a new file": false, "of a known file": true} {
+			t.Run(name, func(t *testing.T) {
+				a, b := twoMounts(t, kind.without(mount.RuleNoGates, mount.RuleDropAttr)...) // as if it were cut off
+				wantEqual(t, "the mode", modeAfterWaking(a, b, kind, known, outsleepTheLease), 0o600)
+			})
+		}
+	})
 }
 
 func outsleepTheLease(changed <-chan struct{}) {
@@ -175,8 +190,8 @@ func outsleepTheLease(changed <-chan struct{}) {
 }
 
 // modeAfterWaking has a change a file's mode, while the reply to b's look-up is yet to be acted on.
-func modeAfterWaking(a, b folder, known bool, sleep func(changed <-chan struct{})) uint32 {
-	if a.write("frame", ""); known {
+func modeAfterWaking(a, b folder, kind inodeKind, known bool, sleep func(changed <-chan struct{})) uint32 {
+	if kind.make(a, "frame"); known {
 		b.open("frame", unix.O_PATH)
 	}
 	return frameModeAfterWaking(a, b, sleep)

@@ -505,9 +505,9 @@ func TestAChownDoesNotWaitForAnotherMountsFallocate(t *testing.T) {
 }
 
 // keepsOldMode reports whether b's kernel shows a mode that it has from a dead server, after that has changed.
-func keepsOldMode(a, b folder, try int) (stale bool, took time.Duration) {
+func keepsOldMode(a, b folder, kind inodeKind, try int) (stale bool, took time.Duration) {
 	name := fmt.Sprint(try)
-	a.write(name, "")
+	kind.make(a, name)
 	held := b.open(name, unix.O_PATH)
 	coolDown()
 	began := time.Now()
@@ -517,20 +517,22 @@ func keepsOldMode(a, b folder, try int) (stale bool, took time.Duration) {
 	must(a.t, os.Chmod(a.path(name), 0o600))
 	info, err := held.Stat()
 	must(b.t, err)
-	return info.Mode() != 0o600, time.Since(began)
+	return info.Mode().Perm() != 0o600, time.Since(began)
 }
 
 func TestASuccessorShowsNoOldMode(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleUntimedAttrs)
-	for try := range 2 {
-		stale, _ := keepsOldMode(a, b, try)
-		wantEqual(t, "whether the mode was stale", stale, false)
-	}
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		a, b := withKeeper(t, kind.without()...)
+		for try := range 2 {
+			stale, _ := keepsOldMode(a, b, kind, try)
+			wantEqual(t, "whether the mode was stale", stale, false)
+		}
+	})
 }
 
 func TestWithoutAwaitingThePredecessorAModeIsStale(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleUntimedAttrs, mount.RuleAwaitPredecessor)
-	wantStale(t, func(try int) (bool, time.Duration) { return keepsOldMode(a, b, try) })
+	wantStale(t, func(try int) (bool, time.Duration) { return keepsOldMode(a, b, timedFile, try) })
 }
 
 func TestAUsersMountObeysAChmodOfABusyFolder(t *testing.T) {

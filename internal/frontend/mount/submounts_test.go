@@ -38,6 +38,23 @@ func TestAWalkThroughAFoldersOldNameWaitsForItsMountsToMove(t *testing.T) {
 	must(t, walkBeforeTheMove(t, a, b, func(<-chan struct{}) { time.Sleep(200 * time.Millisecond) }))
 }
 
+// A walk waits for no longer than a lease, so only a prompt round counts.
+func TestAnUnseenWalkThroughAFoldersOldNameWaitsForItsMountsToMove(t *testing.T) {
+	needRoot(t)
+	devtest.NeedLinux(t, 7, 3)
+	t.Parallel()
+	renamer, walker := startMount(t), startBoxed(t, mount.RuleNoGates)
+	eventually(t, "a round is prompt", func() bool {
+		a, b := inNewFolder(t, renamer, walker)
+		var began time.Time
+		err := walkBeforeTheMove(t, a, b, func(<-chan struct{}) { began = time.Now(); time.Sleep(200 * time.Millisecond) })
+		if time.Since(began) < time.Second {
+			must(t, err)
+		}
+		return err == nil
+	})
+}
+
 func TestWithoutWaitingForTheMoveAWalkDetachesMounts(t *testing.T) {
 	needRoot(t)
 	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleMoveFirst)

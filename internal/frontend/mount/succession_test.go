@@ -201,10 +201,10 @@ func TestWithoutReplayACallWaitsForEver(t *testing.T) {
 
 // staleAfterCrash reports whether the kernel answers with a name or a count of links that it has from a dead server, after
 // that has changed.
-func staleAfterCrash(a, b folder, try int) (stale bool, took time.Duration) {
+func staleAfterCrash(a, b folder, kind inodeKind, try int) (stale bool, took time.Duration) {
 	name := fmt.Sprint(try, "/file")
 	a.mkdirs(fmt.Sprint(try))
-	a.write(name, "")
+	kind.make(a, name)
 	held := int(b.open(name, unix.O_PATH).Fd())
 	coolDown()
 	found := func() bool {
@@ -221,16 +221,18 @@ func staleAfterCrash(a, b folder, try int) (stale bool, took time.Duration) {
 }
 
 func TestASuccessorShowsNothingStale(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleUntimedAttrs)
-	for try := range 4 {
-		stale, _ := staleAfterCrash(a, b, try)
-		wantEqual(t, "whether a removed name was found", stale, false)
-	}
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		a, b := withKeeper(t, kind.without()...)
+		for try := range 4 {
+			stale, _ := staleAfterCrash(a, b, kind, try)
+			wantEqual(t, "whether a removed name was found", stale, false)
+		}
+	})
 }
 
 func TestWithoutAwaitingThePredecessorARemovedFileIsStale(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleUntimedAttrs, mount.RuleAwaitPredecessor)
-	wantStaleWithin(t, 4, func(try int) (bool, time.Duration) { return staleAfterCrash(a, b, try) })
+	wantStaleWithin(t, 4, func(try int) (bool, time.Duration) { return staleAfterCrash(a, b, timedFile, try) })
 }
 
 func TestAStoppedServerLeavesNoMappingStale(t *testing.T) {

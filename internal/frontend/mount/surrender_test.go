@@ -13,8 +13,8 @@ import (
 
 // makerFallsBehind has b's chmod become visible while b cannot hear of it, and reports whether b then shows an older
 // mode than a has.
-func makerFallsBehind(t *testing.T, a, b folder, name string) (behind bool, took time.Duration) {
-	a.write(name, "pixels")
+func makerFallsBehind(t *testing.T, a, b folder, kind inodeKind, name string) (behind bool, took time.Duration) {
+	kind.make(a, name)
 	held := map[string]*os.File{a.path(name): a.open(name, unix.O_PATH), b.path(name): b.open(name, unix.O_PATH)}
 	mode := func(m folder) os.FileMode { // a look-up would bring fresh attributes
 		info, err := held[m.path(name)].Stat()
@@ -43,15 +43,19 @@ func makerFallsBehind(t *testing.T, a, b folder, name string) (behind bool, took
 }
 
 func TestAMountNeverFallsBehindItsOwnChange(t *testing.T) {
-	t.Parallel()
-	a, b := inNewFolder(t, startMount(t, mount.RuleUntimedAttrs), startMount(t, mount.RuleUntimedAttrs))
-	if behind, _ := makerFallsBehind(t, a, b, "file"); behind {
-		t.Error("the mount that made a change showed the old mode after another had shown the new")
-	}
+	forEachKind(t, func(t *testing.T, kind inodeKind) {
+		t.Parallel()
+		a, b := inNewFolder(t, startMount(t, kind.without()...), startMount(t, kind.without()...))
+		if behind, _ := makerFallsBehind(t, a, b, kind, "file"); behind {
+			t.Error("the mount that made a change showed the old mode after another had shown the new")
+		}
+	})
 }
 
 func TestWithoutLettingGoAMountFallsBehindItsOwnChange(t *testing.T) {
 	t.Parallel()
 	a, b := inNewFolder(t, startMount(t, mount.RuleUntimedAttrs), startMount(t, mount.RuleUntimedAttrs, mount.RuleLetGo))
-	wantStale(t, func(try int) (bool, time.Duration) { return makerFallsBehind(t, a, b, fmt.Sprint("file", try)) })
+	wantStale(t, func(try int) (bool, time.Duration) {
+		return makerFallsBehind(t, a, b, timedFile, fmt.Sprint("file", try))
+	})
 }
