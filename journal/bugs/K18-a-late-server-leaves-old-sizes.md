@@ -10,6 +10,8 @@
 
 **A second design, built in part.** The keeper raised the sizes of a late server too. The marked test passed, and a later `sendfile` was right. But once the server had caught up, the kernel still had 64 TiB for another open file, whose lease the server believed sound. `FIONREAD`, an append by flag and a lock from the end all use that size without asking. A count of raises in shared memory would tell the server, and was not built, since by reading it is not enough: a raise that comes between a living server's reply and its caller's waking gives `SEEK_END` 64 TiB, and pads a short fill with zeros. Those are wrong answers in place of SIGBUS.
 
+**A third design, built.** The keeper raised a late server's sizes, and the server set each again once it saw the keeper's mark in shared memory. We delayed only the server's watch, by 4 s in each round. In 25 s, one `SEEK_END` of 573,909 then gave 64 TiB for a file of 100 bytes, against none of 591,587 without the raise. A write would have gone there, so it was not kept.
+
 **Test.** `mount.TestAServerThatIsLateButRunsLeavesNoMappingStale` is expected to fail. `shoal check every-way` once met SIGBUS in 25 runs on starved processors, which was this or [M24](M24-frozen-server-leaves-a-logs-old-end.md). Over 35 later runs under the race detector, three at a time on two processors and some beside eight busy loops, did not meet it. A successor that was slow to start after a crash had the same end: [K22](K22-a-late-successor-leaves-old-sizes.md).
 
 **Cost.** None.

@@ -10,6 +10,16 @@
 
 **What remains.** Elsewhere it is the only way to a read-only shared mapping, and reads still tear. So they do on ext4, where a model saw 11,592 of 254,552 reads mix two writes. A read of pages that are present sends no request and holds no lock, so the mount knows of no moment at which none is under way. The first release tried: it held new reads at their request for attributes, and looked in `/proc` for those that had begun. An outside record of 90,000 calls then had 2,105 violations ([direct-reads.md](../direct-reads.md)). To fail the fill that follows a drop would end the read short, which programs take for the end of the file.
 
+**Two refusals, built and not kept.** Reads of 1 MiB raced another worker's overwrites for 6 s, in one run each.
+
+| design | torn reads | a read-only shared mapping | another worker's open to append |
+| --- | --- | --- | --- |
+| as it is | 73 of 4,909 | works | works |
+| Cache no file that can change | 0 of 373 | ENODEV | works |
+| Count each reader as a [running program](U6-running-program-can-be-overwritten.md) | none, since the writer is refused | works | ETXTBSY |
+
+The first is what users have by leaving the option off, so it only takes OpenVDB from those who chose it. With the second, one `tail -f` on such a mount fails the jobs that write that log, on any worker.
+
 **Test.** `mount.TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded`. `mount.TestAReadThroughThePageCacheSeesOneVersion` leaves backing files out, shows what remains, and is marked as expected to fail. The way round is to leave the option off, or to publish files by rename.
 
 **Cost.** A mount that had the option on a newer kernel loses what it gained: by the earlier measurements, a warm tile of 10 KB takes 24 to 30 µs where it took 3, and twenty starts of Node.js 2.3 s where they took 0.9.

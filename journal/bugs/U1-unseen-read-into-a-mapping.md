@@ -13,7 +13,19 @@
 **A third design, built.** Take the buffer from the caller's io_uring, as [A13](A13-unseen-flags.md) takes a flag, and store the bytes there. The staged read then kept them. With the ring's entry cleared after the submission, which programs may do, it lost them as before. It was not kept. A wrong match writes into a job's memory, and the rule that makes [M1](M1-read-into-a-mapping.md)'s store safe does not hold: the caller of an asynchronous read may unmap the buffer, or end and have its id reused, before the store.
 
 **A fourth design, built in part.** Let one worker map a file for writing, and have the owner refuse all others with ETXTBSY in place of a recall. In 10 staged reads each, another worker's read then lost nothing, and failed every time. But a `write` or a second `mmap` on the mapping's own worker still lost the bytes in all 10, since each drops the pages too.
-It was not kept: it fails every reader of a live database, and leaves the loss. To move these mappings to the backing file should end the drop at `mmap`, but not the one before a `write`. That was not built.
+It was not kept: it fails every reader of a live database, and leaves the loss.
+**A fifth design, built.** Serve writable mappings from the backing file, with its write-backs under the same lease. An AIO read from a stopped mount pinned 16 pages. The table counts the rounds of 10 in which `msync` succeeded and the bytes were lost.
+
+| meanwhile | as it is | through the backing file |
+| --- | --- | --- |
+| nothing | 0 | 0 |
+| another `mmap` | 10 | 0 |
+| a `pwrite` on the same worker | 10 | 10 |
+| another worker's read | 10 | 10 |
+
+It was not kept. The last row ends only with the fourth design's refusal of every reader. And the kernel writes a backing file's pages back for none of `read`, `fsync` and `close`, so the mount would have to, or lose stores in plain use.
+
+**A sixth design, tried from outside.** Drop gently, by `MADV_PAGEOUT` and `POSIX_FADV_DONTNEED`, and wait until no page is left. Those spare pinned pages: all 16 stayed, nothing was lost, and without a pin all went, in 10 rounds each. But once a second process had them mapped, all 16 stayed with no pin. SQLite and LMDB share their mappings in just that way, so their recalls would never end.
 
 **Newer kernels** add nothing here. The notifications in the newest `fs/fuse/notify.c` that could be read can drop, store and fetch pages, and none takes a page out of mappings while it stays in the cache.
 

@@ -12,6 +12,10 @@
 
 **A third design**, by reasoning. Lose nothing: once the cut ends, write the bytes that the job has changed, wherever no other mount has. But other workers have read the file without them by then, and the job has long exited. Its stores could land on the frame of its rerun, which is worse than their loss. A local disk does not report a failed write-back at `munmap` either.
 
+**A fourth design** would signal only a thread that is seen in `munmap`, and so need no guess. An experiment rules it out. A job stored to five files, and its worker was cut off for 4 s, so the lapse wrote the pages back. Both processes of the mount were then stopped, and all five calls of `munmap` returned 0 in 0.25 ms. So the call waits for nothing of the mount's.
+
+Nor can the mount end the job at the lapse. Another worker read two of the files, which lost their stores, and the other three kept theirs. Whether a store is lost is decided after the job may have exited, by a worker that it cannot hear. Only never taking a silent worker's lease away would end this, and each dead worker would then bar its files until an operator acts.
+
 **Test.** `mount.TestUnmappingAfterACloseConfirmsNoLostStore`, marked as expected to fail. The way round is `msync` before `munmap`.
 
 **By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // lateBy has b make a change, and returns once a shows it. The reply is then still to reach b's kernel.
@@ -357,7 +358,16 @@ func TestAnUnseenTruncationFollowsAWriteThatHasShown(t *testing.T) {
 // Many jobs append to the log, and another mount keeps emptying it. No call may fail, or take over 10 s.
 func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
 	devtest.Costly(t)
-	a, b := twoMounts(t)
+	sendBesideTruncations(twoMounts(t))
+}
+
+func TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
+	knownbug.OnRequest(t, "X61")
+	sendBesideTruncations(inNewFolder(t, startBoxed(t), startMount(t)))
+}
+
+func sendBesideTruncations(a, b folder) {
+	t := a.t
 	a.write("log", "")
 	var jobs errgroup.Group
 	end := time.Now().Add(25 * time.Second)
