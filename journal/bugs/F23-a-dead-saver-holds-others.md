@@ -7,7 +7,10 @@
 **Cause.** The fix of [F2](F2-a-detour-outlasts-a-write-lease.md) lets a lease for unsaved writes last 10 s. Each new owner starts that time afresh, even after a clean handoff.
 
 **Fix.** The long term was meant for a worker that lives, so the worker now has to show that. Once a renewal is a quarter of a second late, it sends a **plea** twice a second through a node of each zone, which passes it to the owner.
-The lease lasts 3 s from the last renewal or plea, and at most 10 s from the last renewal.
+The lease lasts 4 s from the last renewal or 3 s from the last plea, and at most 10 s from the last renewal.
+
+At first it lasted 3 s from the renewal, and a look waited for 3.0 s. A tester, a model, then lost writes in 18 of 160 frames to a cut of 2.4 s. Release 0.4.0 promised both a wait of 3 s and no loss in a cut of under 3 s, and kept only the first.
+No design keeps both, since a worker needs time to be heard after its cut has ended. A loss is worse than a wait, so it gets one more second. The tester's script then lost nothing in 160 frames, with cuts of 2.4 s and again of 2.95 s.
 
 Pleas go over new connections. After a cut of 2 s, TCP can wait for another second before it repeats a packet on an old one, and that had cost 0.4.0 its leases. A new connection is tried four times a second.
 
@@ -16,7 +19,7 @@ Pleas go over new connections. After a cut of 2 s, TCP can wait for another seco
 | Have a handoff carry the time that has passed | It removes only the wait past 10 s |
 | Have the owner go by the nodes' list of who is present | That list can be 24 s old |
 
-**Cost.** As in 0.4.0, a worker that is cut off from every node for 3 s can lose its unsaved writes. In a failover, each such worker opens three connections, and sends up to six small messages a second for each late lease.
+**Cost.** A dead worker holds others for a second longer than in 0.4.0. One that is cut off from every node for over 3 s can lose its unsaved writes. In a failover, each such worker opens three connections, and sends up to six small messages a second for each late lease.
 A mount of 0.4.0 cannot plead, so it keeps the 10 s, as every mount does until the upgrade is finalized.
 
-**Tests.** `fsclient.TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly` was the marked test, and now allows 4 s in place of 6. `TestAnUnsavedWriteOutlastsTheSearchForADetour` needs the pleas.
+**Tests.** `fsclient.TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly` was the marked test, and now allows 5 s in place of 6. `TestAnUnsavedWriteOutlastsACutOfThreeSeconds` needs the extra second. `TestAnUnsavedWriteOutlastsTheSearchForADetour` needs the pleas.

@@ -174,6 +174,22 @@ func TestAnUnsavedWriteOutlastsTheSearchForADetour(t *testing.T) {
 	})
 }
 
+func TestAnUnsavedWriteOutlastsACutOfThreeSeconds(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		saved := make(saveAtRecall, 1)
+		writer := must(p.cluster.ClientWith(ctx, "c", fsclient.Options{Zone: "a", WriteObserver: saved}))
+		for phase := time.Duration(0); phase < time.Second/2; phase += 49 * time.Millisecond {
+			f := p.create(ctx, phase.String(), nil)
+			must(writer.Open(f.Ino()).LeaseUnsaved(ctx, root))
+			time.Sleep(time.Second + phase)
+			p.cluster.Cut("c")
+			time.AfterFunc(3200*time.Millisecond, func() { p.cluster.Heal("c") }) // The rest stands for a real dial.
+			_, _, err := p.b.Stat(ctx, f.Ino())
+			p.want(cmp.Or(err, <-saved), nil)
+		}
+	})
+}
+
 func TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
 		f := p.create(ctx, "frame", nil)
@@ -183,7 +199,7 @@ func TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly(t *testing.T) {
 		began := time.Now()
 		if _, _, err := p.b.Stat(ctx, f.Ino()); err != nil {
 			p.Error(err)
-		} else if took := time.Since(began); took > 4*time.Second {
+		} else if took := time.Since(began); took > 5*time.Second {
 			p.Errorf("a look at the file waited for %v", took)
 		}
 	})

@@ -64,13 +64,16 @@ func (v View) IsOpen(lease fsop.WriteLease) (bool, error) {
 	return open, err
 }
 
+// timeToPlead lets a holder that was cut off for almost a whole term connect again, and be heard.
+const timeToPlead = time.Second
+
 // TermOf returns for how long a write lease lasts without a renewal, and for how long while its holder pleads.
 func (v View) TermOf(lease fsop.WriteLease) (silent, pleading time.Duration, _ error) {
 	switch node, open, err := v.leased(lease); {
 	case !open || !node.Unsaved:
 		return fsop.WriteLeaseTerm, fsop.WriteLeaseTerm, err
 	case node.Pleads:
-		return fsop.WriteLeaseTerm, fsop.UnsavedLeaseTerm, nil
+		return fsop.WriteLeaseTerm + timeToPlead, fsop.UnsavedLeaseTerm, nil
 	}
 	return fsop.UnsavedLeaseTerm, fsop.UnsavedLeaseTerm, nil
 }
