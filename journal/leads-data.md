@@ -31,4 +31,4 @@
 | `FIONREAD` was once wrong just after an open | Look-ups beside the open have that end, and are fixed: [A30](bugs/A30-look-ups-keep-an-old-size.md). Whether that run met them is not known |
 | A write of 1 MiB with `RWF_NOAPPEND` through io_uring once failed | Such a write is refused. If it is split, its last part can be appended all the same, which is part of [A13](bugs/A13-unseen-flags.md) |
 | A `pwrite` from one mount's mapping into another mount took 15 s | True of a long append to the same file. A known issue: [A31](bugs/A31-an-append-from-another-mounts-mapping-crawls.md) |
-| Root's `fallocate` clears the set-id bits of a file with capabilities, and a write from outside the PID namespace keeps a setgid bit, both unlike tmpfs (the tester of the mount, a model) | Not followed up |
+| Root's `fallocate` clears the set-id bits of a file with capabilities, and a write from outside the PID namespace keeps a setgid bit, both unlike tmpfs (the tester of the mount, a model) | Reproduced, and listed as [X36](bugs/X36-set-id-bits-differ.md) |
