@@ -34,3 +34,8 @@ A reservation is in memory, holds back no reader, and ends with its change or af
 ## Cost
 A change that wins its first try pays nothing. A rename that has lost one sends one more message, to end its reservation. The protocol between nodes has that call and one more field.
 If the coordinator dies, changes of those names wait for up to 1 s. One name still takes one change at a time, so a long enough queue waits long.
+
+## A later regression
+An owner now asks whether the caller of an overtaken change still waits. The change then began afresh, as the youngest, and so queued twice. It now keeps its age.
+In the test above the longest rename went from 1.9 to 2.3 s back to 1.4 to 1.7 s, in six runs each. With 64 clients it went from 9.9 s to 7.6 s, in one run each.
+No test fails without that. We tried the most turns of a rename, and the places that all had lost, but the random pauses make both overlap.

@@ -224,10 +224,10 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 // carryOut attempts a change until it loses no race to another transaction. If it returns an unsettled record, the answer
 // may be told only once that record has settled.
 func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
+	began := cmp.Or(req.Since, fsop.Time(o.host.Clock.Wall().UnixNano())) // One that had to ask its caller keeps its place.
 	if req.Since = 0; !req.Draws {
 		req.Home = o.homeFor(req.Change)
 	}
-	began := fsop.Time(o.host.Clock.Wall().UnixNano())
 	backoff := retry.Backoff{First: time.Millisecond, Longest: maxRacePause}
 	for {
 		answer, unsettled, err := o.attempt(ctx, req, m, payload, room)
