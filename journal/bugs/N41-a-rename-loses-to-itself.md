@@ -15,3 +15,14 @@ In CI the listing began with the restart, which costs 3 to 4 s while the old own
 **Cost.** Such a retry begins up to one commit later. In the test, a rename that loses once takes 0.8 s, where a lucky one took 0.7 s.
 
 **Test.** `simulation.TestARenameDoesNotLoseToItsOwnEarlierTries`, which failed in 10 of 10 runs on 0.4.0.
+
+**The other scenarios.** These are the longest calls in seconds, with the test's settings, under the race detector on five cores that had other work too. The middle column is from before this fix and [N42](N42-a-walk-waits-for-every-rename.md)'s.
+About 3 s of each is a lease that runs out. An ordinary run is thus much as it was, and the fix removes a rare long tail.
+
+| Scenario | 0.4.0 | 0044b00a | With both fixes |
+| --- | --- | --- | --- |
+| `disaster` | 4.3, 3.9, 5.7 | 5.4, 4.0, 4.1, 5.3 | 5.9, 4.3, 3.7 |
+| `zone-cut` | 3.5 | not run | 3.0 |
+| `old-disk` | 3.3 | not run | 3.2 |
+| `bad-bucket` | 2.8 | not run | 2.8 |
+| `mount-kill` | 2.9 | not run | 3.0 |
