@@ -107,6 +107,40 @@ func TestAFolderThatIsRepublishedIsNotTakenForEmpty(t *testing.T) {
 	}
 }
 
+func TestNothingIsDeletedOnceATopHasMoved(t *testing.T) {
+	for _, top := range []string{"old", "show", "out", "exported show"} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("touch a b; cp -a . ../out")
+			s.in(plain)
+			o, move := newOutcome(transfer.Options{Delete: true}), sync.OnceFunc(func() {
+				if strings.HasSuffix(top, "show") {
+					s.must(s.worker.Rename("show", "kept"), s.worker.Mkdir("show", 0o755))
+				} else {
+					s.must(os.Rename(s.local(top), s.local("kept")), os.Mkdir(s.local(top), 0o755))
+				}
+			})
+			o.GiveSource(transfer.Quirks{Before: func(string, string) error { move(); return nil }})
+			if top == "old" || top == "show" {
+				s.must(os.Remove(s.local("old/a")), o.Import(s.ctx, s.mover, s.user, s.local("old"), "/show"))
+			} else {
+				s.must(s.worker.Remove("show/a"), o.Export(s.ctx, s.mover, s.user, "/show", s.local("out")))
+			}
+			if o.Counts.Deleted.Load() > 0 || o.failed["."] == nil {
+				s.Errorf("the %s has moved, %d names are deleted, and the failures are %q", top, o.Counts.Deleted.Load(), o.failed)
+			}
+		})
+	}
+}
+
+func TestAFolderThatHasMovedToWhereItCannotBeCopiedKeepsItsCopy(t *testing.T) {
+	s := localStudio(t)
+	s.sh("mkdir wip; echo frame > wip/frame; cp -a wip ../out; mv wip final; touch ../out/final")
+	options := s.listing("wip", "final/frame")
+	options.Delete = true
+	s.copyLocally(options, "final", "wip/frame")
+	s.sh("test -e ../out/wip/frame")
+}
+
 func TestWhatHasMovedAndCannotBeReadKeepsItsCopy(t *testing.T) {
 	for _, c := range []struct{ before, call, path string }{
 		{"true", "open", "final/frame"}, {"ln wip/frame ..", "open", "final/frame"}, {"true", "describe", "final/frame"}, {"true", "list", "final"},

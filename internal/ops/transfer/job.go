@@ -126,7 +126,7 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 		return err
 	}
 	defer source.close()
-	source.needsACLs = !j.TrustModes
+	source.needsACLs, from.findAgain = !j.TrustModes, localFinder(folder)
 	if err := source.describe(ctx, from); err != nil {
 		return fmt.Errorf("%q: %w", folder, err)
 	}
@@ -140,7 +140,7 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 		to, err = target.makeTop(ctx, at, unfilledMode)
 	}
 	if err == nil && to.Ino != 0 {
-		err = target.describe(ctx, to)
+		to.findAgain, err = target.finder(at), target.describe(ctx, to)
 	}
 	if err != nil {
 		return err
@@ -174,6 +174,7 @@ func (j *Job) Export(ctx context.Context, client *fsclient.Client, user fsop.Use
 	}
 	defer target.close()
 	defer target.outlastMarks()
+	from.findAgain, to.findAgain = source.finder(at), localFinder(folder)
 	if err := j.exportTo(ctx, from, target, to); err != nil || j.DryRun {
 		return err
 	}

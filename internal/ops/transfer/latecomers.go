@@ -21,6 +21,8 @@ var RuleLookAgain = rule.Declare("a transfer lists the source again before it de
 type listings struct {
 	mu      sync.Mutex
 	digests []uint64
+	// unentered has the paths of those whose entries the walk could not copy.
+	unentered sync.Map
 }
 
 func (l *listings) add(digest uint64) {
@@ -107,6 +109,9 @@ func (j *Job) findLatecomers(ctx context.Context) *latecomers {
 	search = func(f *folder) {
 		entries, err := j.listSource(ctx, f)
 		_, unchanged := slices.BinarySearch(j.listings.digests, digestOf(f.from, entries, err))
+		if _, unentered := j.listings.unentered.Load(f.from.path()); unentered {
+			unchanged = false
+		}
 		entries = slices.DeleteFunc(entries, func(e *entry) bool { return j.excluded.match(e.name) || e.from == nil && e.err == nil })
 		if j.checkSeen(ctx, late, f.from, err); !unchanged {
 			f.to = j.findCopy(ctx, f.from)

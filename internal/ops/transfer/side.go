@@ -60,7 +60,9 @@ var errChanged = errors.New("it changed while it was read")
 type node struct {
 	parent *node // It is nil for the top.
 	name   string
-	device uint64
+	// findAgain is set only for a top, and returns what the path that was given leads to now.
+	findAgain func(context.Context) (fileID, error)
+	device    uint64
 	fsop.Inode
 	// stated is set once the Inode is filled in. A local file's ACLs come later, with its xattrs.
 	stated bool

@@ -91,6 +91,7 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 	defer j.release(ctx, f)
 	entries, err := j.pair(ctx, f)
 	if err != nil {
+		j.listings.unentered.Store(f.from.path(), true)
 		j.fail(ctx, f.from, err)
 		return
 	}
