@@ -29,7 +29,7 @@ Three smaller faults were in what the tests accepted:
 ## How the queue works
 
 `runtests` builds each test program and `shoal` once. It starts the longest tests first, and reserves processors for each from a budget that is the machine's count.
-A test of real seconds gets 2.5 times the processors that it uses on average. At first it got only one more, which packed the four busiest clusters onto the machine together, and one of them took 150 s in place of 97.
+A test of real seconds gets one processor, and 2.5 more for each that it uses on average. At first that factor was 1, which packed the four busiest clusters onto the machine together, and one of them took 150 s in place of 97.
 A simulation gets one, and one more for each 150 s of its work if it can use that, and runs at the lowest priority. No process waits the race detector's usual second at its exit.
 The costs are in `costs.txt`. A stale line there costs only time.
 

@@ -21,7 +21,7 @@ const (
 	mostProcessors = 8
 	// spreadSeconds is the work of a simulation that earns it one more processor, for its subtests.
 	spreadSeconds = 150
-	// headroom is how many processors a test of real seconds gets for each that it uses on average, since its cluster works in bursts.
+	// A test of real seconds gets one processor, and headroom more for each that it uses on average, since its cluster works in bursts.
 	headroom = 2.5
 
 	realTimeout    = 15 * time.Minute
@@ -79,7 +79,7 @@ func (q queue) share(t test) int {
 	want := min(int(c.cpu/spreadSeconds)+1, int(math.Round(used)), mostProcessors)
 	switch {
 	case t.realTime && known:
-		want = int(math.Ceil(headroom * used))
+		want = int(math.Round(headroom*used)) + 1
 	case t.realTime:
 		want = 2
 	}

@@ -54,7 +54,7 @@ func TestTheLongestGoFirstAndNoneOverdrawsTheBudget(t *testing.T) {
 
 func TestASharesSizeFollowsWhatTheTestUses(t *testing.T) {
 	q := queue{processors: 32, costs: costs{"p.Busy": {100, 600}, "p.Serial": {300, 310}, "p.Idle": {150, 20}, "p.Huge": {10, 200}}}
-	for name, want := range map[string][2]int{"Busy": {15, 5}, "Serial": {3, 1}, "Idle": {1, 1}, "Huge": {32, 2}, "New": {2, 1}} {
+	for name, want := range map[string][2]int{"Busy": {16, 5}, "Serial": {4, 1}, "Idle": {1, 1}, "Huge": {32, 2}, "New": {2, 1}} {
 		got := [2]int{q.share(test{&program{pkg: "p", realTime: true}, name}), q.share(test{&program{pkg: "p"}, name})}
 		if got != want {
 			t.Errorf("%s gets %v processors in real and in virtual time, want %v", name, got, want)
