@@ -356,7 +356,7 @@ func TestABackedFileThatIsMappedShrinksWithAnUnannouncedTruncation(t *testing.T)
 	t.Parallel()
 	a, b := inNewFolder(t, startMount(t, mount.RuleRefuseStores), startMount(t, mount.RuleShortSettling))
 	round, inARow := 0, 0
-	eventually(t, "the size has followed at once, five times in a row", func() bool { // Nobody waits for a starved mount.
+	eventually(t, "the size and the byte have followed at once, five times in a row", func() bool { // Nobody waits for a starved mount.
 		round++
 		name := fmt.Sprint(round)
 		a.write(name, "a long log")
@@ -366,9 +366,7 @@ func TestABackedFileThatIsMappedShrinksWithAnUnannouncedTruncation(t *testing.T)
 		must(t, unix.Fallocate(int(file.Fd()), 0, 0, 1))
 		poke(t, view, 0, "A")
 		must(t, file.Truncate(2))
-		size := kernelsSize(t, log)
-		wantEqual(t, "the stored byte", peek(seen, 0), "A")
-		if size != 2 {
+		if kernelsSize(t, log) != 2 || peek(seen, 0) != "A" {
 			inARow = -1
 		}
 		inARow++

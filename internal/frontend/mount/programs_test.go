@@ -137,6 +137,7 @@ func TestAProgramThatHasBeenOverwrittenRunsNoNewBytes(t *testing.T) {
 	must(t, exec.Command("cp", "/bin/cat", a.path("cat")).Run())
 	writer, err := dialGoClient(t).OpenFile("/"+filepath.Base(a.root)+"/cat", os.O_WRONLY, 0)
 	must(t, err)
+	eventually(t, "the copy has been released", func() bool { return exec.Command(b.path("cat")).Run() == nil })
 	job := exec.Command(b.path("cat"))
 	job.Dir = t.TempDir() // for any core dump
 	input, inputErr := job.StdinPipe()

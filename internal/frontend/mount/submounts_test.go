@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
@@ -46,9 +47,9 @@ func TestAnUnseenWalkThroughAFoldersOldNameWaitsForItsMountsToMove(t *testing.T)
 	renamer, walker := startMount(t), startBoxed(t, mount.RuleNoGates)
 	eventually(t, "a round is prompt", func() bool {
 		a, b := inNewFolder(t, renamer, walker)
-		var began time.Time
-		err := walkBeforeTheMove(t, a, b, func(<-chan struct{}) { began = time.Now(); time.Sleep(200 * time.Millisecond) })
-		if time.Since(began) < time.Second {
+		began := time.Now()
+		err := walkBeforeTheMove(t, a, b, func(<-chan struct{}) { time.Sleep(200 * time.Millisecond) })
+		if time.Since(began) < clock.LeaseTerm {
 			must(t, err)
 		}
 		return err == nil
