@@ -194,7 +194,7 @@ func (*cluster) vouches(copied, original *node) bool {
 // vouch has nothing to do after put or restate, whose change has the mark.
 func (c *cluster) vouch(ctx context.Context, copied, original *node) {
 	if !c.vouches(copied, original) && level.Fingerprints.Open(c.client.Level()) {
-		_, _ = c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: copied.Ino, Mtime: &original.Mtime, Original: original.fingerprint()})
+		_, _ = c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: copied.Ino, Mtime: &original.Mtime, Original: original.fingerprint(), Compared: copied.DataVersion})
 	}
 }
 
@@ -319,7 +319,7 @@ func (c *cluster) restate(ctx context.Context, have, want *node) error {
 	if have.Mode != want.Mode || !have.hasOwnersOf(want) || !have.hasXattrsOf(want) {
 		set = settingAll(want)
 	}
-	set.Ino, set.Atime = have.Ino, &want.Atime
+	set.Ino, set.Atime, set.Compared = have.Ino, &want.Atime, have.DataVersion
 	_, err := c.client.SetAttr(ctx, c.user, set)
 	if err == nil && set.Original != 0 {
 		have.Original = set.Original

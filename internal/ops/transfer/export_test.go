@@ -12,6 +12,8 @@ import (
 type Quirks struct {
 	// Before is called before each "list", "lookup", "describe" and "open", which fails with any error that it returns.
 	Before func(call, path string) error
+	// BeforeClose, unless nil, is called once a file has been read.
+	BeforeClose func()
 	// CutShort is the name of the folders whose files cannot be seen. Their listings fail after the subfolders.
 	CutShort string
 	// Untyped listings give no types, and Renumbered ones other numbers than stat does.
@@ -68,7 +70,21 @@ func (q quirky) open(ctx context.Context, file *node) (contents, error) {
 	if err := q.Before("open", file.path()); err != nil {
 		return nil, err
 	}
-	return q.side.open(ctx, file)
+	opened, err := q.side.open(ctx, file)
+	if err != nil || q.BeforeClose == nil {
+		return opened, err
+	}
+	return quirkyFile{opened, q.BeforeClose}, nil
+}
+
+type quirkyFile struct {
+	contents
+	beforeClose func()
+}
+
+func (q quirkyFile) close() {
+	q.beforeClose()
+	q.contents.close()
 }
 
 // CopyLocally reads a folder as an import does, and writes to one that exists as an export does.

@@ -167,7 +167,11 @@ func (l *local) restate(_ context.Context, have, want *node) error {
 		if err != nil && !errors.Is(err, errLacksXattr) {
 			return err
 		}
-		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), unix.NsecToTimespec(int64(want.Mtime))}), err)
+		modified := unix.NsecToTimespec(int64(want.Mtime))
+		if have.hasBytes() && have.Mtime == want.Mtime && now.Mtime != have.Mtime { // Setting it would hide another's write.
+			modified = unix.Timespec{Nsec: unix.UTIME_OMIT}
+		}
+		return cmp.Or(unix.UtimesNano(pathOf(fd), []unix.Timespec{unix.NsecToTimespec(int64(want.Atime)), modified}), err)
 	})
 }
 

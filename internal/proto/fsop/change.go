@@ -224,6 +224,8 @@ type SetAttr struct {
 	// Original, unless zero, is an import's fingerprint of the file whose bytes this one has. It counts only beside an Mtime, and
 	// lasts until the bytes next change.
 	Original uint64
+	// Compared, unless zero, is the DataVersion of which Original is true. Original is ignored if the file has a later one.
+	Compared ident.Pos
 }
 
 // Write writes the request's payload, of at most MaxIO bytes, through a descriptor open for writing.

@@ -2361,8 +2361,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetAttr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -2425,6 +2425,11 @@ func (z *SetAttr) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Original)
+	o, err = z.Compared.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Compared")
+		return
+	}
 	return
 }
 
@@ -2653,6 +2658,14 @@ func (z *SetAttr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Compared.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Compared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2707,7 +2720,7 @@ func (z *SetAttr) Msgsize() (s int) {
 			s += z.Xattrs.All[za0001].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Compared.Msgsize()
 	return
 }
 

@@ -59,7 +59,7 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	}
 	assign(&node.Atime, set.Atime)
 	assign(&node.Mtime, set.Mtime)
-	if set.Original != 0 && set.Mtime != nil && level.Fingerprints.Open(t.Level()) {
+	if written := set.Compared != 0 && node.DataVersion > set.Compared; !written && set.Original != 0 && set.Mtime != nil && level.Fingerprints.Open(t.Level()) {
 		node.Original = set.Original
 	}
 	if set.AtimeNow {
