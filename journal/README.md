@@ -163,6 +163,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Leads and exceptions of names and permissions](leads-names.md)
 - [Leads in the operator's tools](leads-operator.md)
 - [Leads on removing, cloning and freezing](leads-commands.md)
+- [Leads on vendors and on copies](leads-vendors-and-copies.md)
 - [Leads in planning, the journal and the simulator](leads-planning.md)
 
 ## Bugs
