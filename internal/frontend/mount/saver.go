@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -190,6 +191,12 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 		attr, err = lease.WriteNumbered(ctx, write, data)
 		n.mu.Lock()
 	}
+	if err != nil && !u.Short {
+		n.mu.Unlock()
+		version := s.dataVersion(ctx, n)
+		n.mu.Lock()
+		u.shortAt = version
+	}
 	if ctx.Err() != nil {
 		return
 	}
@@ -251,6 +258,35 @@ func (s *saver) noteChange(n *node) {
 	}
 }
 
+// dataVersion returns zero if that cannot be learnt.
+func (s *saver) dataVersion(ctx context.Context, n *node) ident.Pos {
+	if now, _, err := s.fs.client.Stat(ctx, n.ino); err == nil {
+		return now.DataVersion
+	}
+	return 0
+}
+
+// checkWhole comes before a file gets a new name. It returns once its writes are durable, or fails if it is short of one.
+func (s *saver) checkWhole(ctx context.Context, n *node) error {
+	if err := n.awaitSaved(ctx); err != nil {
+		return err
+	}
+	u := &n.unsaved
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if shortAt := u.shortAt; u.Short && shortAt != 0 {
+		n.mu.Unlock()
+		version := s.dataVersion(ctx, n)
+		if n.mu.Lock(); version > shortAt && u.shortAt == shortAt { // Another worker has changed its bytes.
+			s.noteChange(n)
+		}
+	}
+	if u.Short {
+		return u.Failure
+	}
+	return nil
+}
+
 // tidy forgets a file of which nothing is left to save or to tell. It needs n.mu.
 func (s *saver) tidy(n *node) {
 	u := &n.unsaved
@@ -283,7 +319,7 @@ func (s *saver) publishes(dir *node) bool {
 
 // prepareForName comes before a file gets a name in dir. It cannot become immutable there while the owner sees a write lease.
 func (s *saver) prepareForName(ctx context.Context, n, dir *node) error {
-	if err := n.checkWhole(ctx); err != nil || !s.publishes(dir) {
+	if err := s.checkWhole(ctx, n); err != nil || !s.publishes(dir) {
 		return err
 	}
 	n.mu.Lock()

@@ -275,6 +275,9 @@ func TestAQuotaLeavesAPrefixOfTheUnsavedWrites(t *testing.T) {
 	wantError(t, b.rename("show/draft", "show/frame"), unix.EDQUOT)
 	saved := int(a.stat("show/draft").Size) / (256 << 10)
 	a.wantContent("show/draft", "abc"+strings.Repeat("x", min(saved, 3)*256<<10))
+	wantError(t, b.rename("show/draft", "show/frame"), unix.EDQUOT)
+	a.write("show/draft", "again")
+	must(t, b.rename("show/draft", "show/frame"))
 }
 
 func TestAMappingFromBeforeAnUnsavedWriteShowsIt(t *testing.T) {

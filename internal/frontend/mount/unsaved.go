@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -78,6 +79,8 @@ type unsaved struct {
 	newest  uint64 // It is the number of the last request that this process has taken.
 	// outOfTurn is set from when a run has overtaken another until none is in flight.
 	outOfTurn bool
+	// shortAt is the version of the bytes that are Short, or zero if this process does not know it.
+	shortAt ident.Pos
 
 	lease *fsclient.WriteLease // It is the last under which the owner has allowed such writes.
 	taken int                  // This many writes were taken under it.
@@ -148,17 +151,4 @@ func (h *handle) checkSaved(ctx context.Context) error {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	return h.lostWrite()
-}
-
-// checkWhole comes before the file gets a new name. It returns once its writes are durable, or fails if it is short of one.
-func (n *node) checkWhole(ctx context.Context) error {
-	if err := n.awaitSaved(ctx); err != nil {
-		return err
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.unsaved.Short {
-		return n.unsaved.Failure
-	}
-	return nil
 }
