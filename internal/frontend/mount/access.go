@@ -179,7 +179,7 @@ func (fs *fileSystem) reach(n *node) (int, error) {
 	}
 	byPath, abandon := openAside(func() (int, error) {
 		own, err := fs.walkTo(n, path)
-		if err == nil && kernelID(own) != n.id {
+		if err == nil && fs.kernelID(own) != n.id {
 			_ = unix.Close(own)
 			err = unix.ESTALE
 		}

@@ -494,7 +494,7 @@ func (ns *names) walkTo(n *node, path []step) (int, error) {
 	for i := 0; err == nil && i < len(path); i++ {
 		above, serial := at, ns.sightings.Load()
 		if at, err = ns.takeStep(above, path[i]); err == nil {
-			ns.confirmPlace(kernelID(at), kernelID(above), path[i].name, serial)
+			ns.confirmPlace(ns.kernelID(at), ns.kernelID(above), path[i].name, serial)
 		}
 		_ = unix.Close(above)
 	}
@@ -516,13 +516,13 @@ func (ns *names) takeStep(above int, next step) (int, error) {
 
 // kernelID returns the node behind a descriptor, which its file handle holds, or zero. The kernel may have taken another
 // thread's answer for the same name.
-func kernelID(fd int) fusedev.NodeID {
+func (ids nodeIDs) kernelID(fd int) fusedev.NodeID {
 	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
 	if err != nil || handle.Size() < 8 {
 		return 0
 	}
 	high, low := binary.NativeEndian.Uint32(handle.Bytes()), binary.NativeEndian.Uint32(handle.Bytes()[4:])
-	return fusedev.NodeID(high)<<32 | fusedev.NodeID(low)
+	return ids.idOf(ident.Ino(high)<<32 | ident.Ino(low)) // A project's top may have its own handle.
 }
 
 // confirmPlace says where the kernel has just had a directory. It may since have been told of another place.

@@ -73,3 +73,12 @@ func TestAFileLeavesAProjectWithItsLastNameThere(t *testing.T) {
 	must(t, exec.Command(devtest.Binary(t), "project", "create", "/reef", "--dir", own.Dir()).Run())
 	must(t, errors.Join(os.Remove(dir+"/reef/skin"), os.Link(dir+"/skin", dir+"/skin2")))
 }
+
+func TestAVendorsJobFollowsAFolderThatMovesInTheTop(t *testing.T) {
+	whole, vendor := withVendor(t)
+	job, err := os.Open(vendor.dir + "/shot")
+	must(t, err)
+	defer job.Close()
+	must(t, errors.Join(os.Rename(whole.dir+"/reef/shot", whole.dir+"/reef/moved"), os.Mkdir(whole.dir+"/reef/moved/take", 0o755)))
+	must(t, exec.Command("timeout", "--signal=KILL", "60", "ls", fmt.Sprintf("/proc/%d/fd/%d/take", os.Getpid(), job.Fd())).Run())
+}
