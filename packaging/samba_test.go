@@ -423,3 +423,18 @@ func TestALinkThatSambaMakesIsOneForWorkers(t *testing.T) {
 		must(t, worker.holds("latest", "texture"))
 	}
 }
+
+func TestSambaSparesALinksTargetThatIsAlsoOpenByItsName(t *testing.T) {
+	if !isAtLeast(t, 4, 22, "smbd", "--version") {
+		t.Skip("this Samba keeps a link's own path")
+	}
+	knownbug.Open(t, "H29", errLost.Error())
+	need(t, "smbpasswd")
+	mount, m := devtest.Start(t, devcluster.Options{Mounts: 1}).Mounts()[0], newMachine(t, strings.NewReplacer())
+	m.startSamba(mount)
+	worker := folder(mount)
+	must(t, errors.Join(worker.write("v3", "texture"), os.Symlink("v3", worker.path("latest"))))
+	viewer := m.connectSMB().open("v3", smbRead)
+	t.Log("the removal and the last close gave", m.connectSMB().follow("latest", smbDelete).remove(), viewer.close())
+	must(t, worker.holds("v3", "texture"))
+}
