@@ -12,6 +12,7 @@
 The inode remembers which lease was broken until then, so a late word does not bar a file that a rerun has written since.
 
 At first the mark also failed `shoal rm` of the file, which moves it to a private name, as a tester, a model, found. Such a move is now allowed (`trees.TestAFileThatHasLostAWriteCanBeRemoved`). A clone is a copy, and has no mark.
+Another found that `chmod a-w` still made a marked file immutable, so that it could be neither mended nor moved. It now stays mutable (`fsclient.TestAFileThatHasLostAWriteDoesNotBecomeImmutable`).
 
 **Cost.** One more call and commit for each such loss.
 

@@ -226,3 +226,25 @@ func TestNobodyPublishesAFileWhoseWriterHasLostAnUnsavedWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatHasLostAWriteDoesNotBecomeImmutable(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "frame", nil)
+		must(p.a.Fix(ctx, root, fsop.Fix{Ino: f.Ino(), Add: fsop.WhenReadOnly}))
+		lease := must(f.LeaseUnsaved(ctx, root))
+		p.cluster.Cut("a")
+		_, _, err := p.b.Stat(ctx, f.Ino())
+		p.want(err, nil)
+		p.cluster.Heal("a")
+		_, err = lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("lost"))
+		p.want(err, syscall.EIO)
+		for _, rewritten := range []bool{false, true} {
+			if rewritten {
+				must(p.b.Open(f.Ino()).Write(ctx, root, []byte("again"), 0))
+			}
+			if now := must(p.b.SetAttr(ctx, root, fsop.SetAttr{Ino: f.Ino(), Mode: new(uint32(0o444))})); now.IsImmutable() != rewritten {
+				p.Fatalf("whether the file is rewritten is %v, and its fixity is %v", rewritten, now.Fixed)
+			}
+		}
+	})
+}

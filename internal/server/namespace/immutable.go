@@ -77,8 +77,9 @@ func (t *Txn) addFixity(node *inode, add fsop.Fixity) {
 }
 
 // fixIfReadOnly follows each change that may leave a file closed and without write permission. checkStoresSaved must follow it.
+// A file that has lost a write is not finished.
 func (t *Txn) fixIfReadOnly(node *inode) {
-	if node.Fixed == fsop.WhenReadOnly && node.Type() == syscall.S_IFREG && node.Mode&0o222 == 0 {
+	if node.Fixed == fsop.WhenReadOnly && node.Type() == syscall.S_IFREG && node.Mode&0o222 == 0 && !node.Short {
 		t.addFixity(node, fsop.FixedContents)
 	}
 }
