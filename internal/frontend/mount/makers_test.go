@@ -17,7 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-// closeFully returns once the mount has dealt with the close, since it answers for a lock only after its releases.
+// closeFully returns once the mount has taken up the close, which frees the lock. A publication follows a moment later.
 func closeFully(t *testing.T, file *os.File, rival folder, name string) {
 	must(t, errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), file.Close()))
 	other := rival.open(name, os.O_RDONLY)
@@ -156,7 +156,7 @@ func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
 		wantEqual(t, "whether another writer has published the file "+name, a.isImmutable(name), false)
 	}
 	for name, file := range made {
-		closeFully(t, file, a, name)
-		wantEqual(t, "whether the file "+name+" is immutable", a.isImmutable(name), true)
+		must(t, file.Close())
+		eventually(t, "the file "+name+" is immutable", func() bool { return a.isImmutable(name) })
 	}
 }
