@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -220,6 +221,28 @@ func TestACloneHasAllThatKeepsMovingInItsSource(t *testing.T) {
 		if len(s.cloneBesideRenames(30)) == 0 {
 			s.Error("without the rule nothing is missing")
 		}
+	})
+}
+
+func TestACloneEndsBesideAStreamOfPublishedFolders(t *testing.T) {
+	knownbug.OnRequest(t, "D26") // It takes every round that a clone may have.
+	withShot(t, func(s studio) {
+		var over atomic.Bool
+		var jobs sync.WaitGroup
+		defer jobs.Wait()
+		defer over.Store(true)
+		for job := range 4 {
+			jobs.Go(func() {
+				for i := 0; !over.Load(); i++ {
+					name := fmt.Sprint("task", job, "-", i)
+					if err := errors.Join(s.tree.Mkdir(name, 0o755), s.tree.WriteFile(name+"/frame", nil, 0o644), s.tree.Rename(name, "shot/"+name)); err != nil {
+						s.Error(err)
+						return
+					}
+				}
+			})
+		}
+		s.must(s.job(root).Clone(s.ctx, "/shot", "/copy"))
 	})
 }
 
