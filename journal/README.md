@@ -13,6 +13,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [What the first benchmark hid](true-benchmark.md). Which of its results had the benchmark made itself?
 - [Options passed over on paper](options-passed-over.md). Which designs were ruled out before any code existed?
 - [What testers found in the fixes of 0.4.0's bugs](testing-the-fixes.md). How often does a fix break something else, and how?
+- [What the fixes of 0.4.0's bugs cost together](cost-of-the-fixes.md). How much slower are a lone write and render night, and why?
 
 ## Ownership and the configuration
 

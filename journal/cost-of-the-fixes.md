@@ -3,6 +3,17 @@
 ## The problem
 
 At 0044b00a, render night's p99 while growing was 8.5 to 28 s, where 0.4.0 had 3.7 to 6.3 s. A lone write of 4 KiB took 1.42 ms, up from 1.01. Those are three alternating runs each, on 32 cores of a shared host.
+The commands were `shoal bench lone` and `shoal bench render-night --seed 1`, and every run held every gate.
+
+| Figure, in each run | 0.4.0 | 0044b00a |
+| --- | --- | --- |
+| A lone write of 4 KiB, median in ms | 1.01, 0.95, 1.12 | 1.41, 1.42, 1.47 |
+| A task's wait when steady, p99 in s | 4.53, 2.99, 5.50 | 4.37, 3.68, 7.98 |
+| The same while growing | 6.33, 4.18, 3.72 | 8.51, 27.9, 14.1 |
+| The same while shrinking | 5.31, 3.61, 3.92 | 5.94, 38.7, 11.1 |
+| The machine's wait for its host's processors, in s | 191, 66, 109 | 74, 708, 217 |
+
+The second run of 0044b00a ended with 355 tasks unfinished.
 We suspected a new queue in resizes, from [the fixes for full links](calls-on-full-links.md).
 
 ## What we found

@@ -24,7 +24,32 @@ No test of the project had noticed any of them.
 ## What we chose
 Every group of fixes gets such a tester, who runs each script on the last release too. That tells a regression from an old bug at once.
 
+## A second pass
+Three more testers then tried the whole system, and found 21 bugs. Three others tried the fixes of those and of the known issues.
+
+| Fixes | Finds | Of those, caused by these fixes |
+| --- | --- | --- |
+| Appends, mappings, publishing and `--save-on-close` | 7 | 6 |
+| Import, export, `clone`, vendors' mounts and Samba | 9 | 4 |
+| The servers, and the mends of the first row | 3 | 1 |
+
+Most of the rest were the same bug one step away: the top folder in place of a subfolder, or a folder in place of a file. So the stream of finds has not dried up.
+
+## Tests that failed by chance
+A full run failed in two tests that had passed on the same commit. One was a lost append (A48). The other was a stall, whose likely cause is a livelock that 0.4.0 has too (N41). So we repeated every test in search of more, on full cores.
+
+| Repeats | What failed |
+| --- | --- |
+| 1,871 runs of the tests of mounts, commands and the Go client, two to a core | One script, whose two zones did not die at once. Its log showed a wrong advice too (O122). |
+| 5,045 runs of the other tests, without the race detector and at idle priority | A clone that chased a folder (D20), and a check of limits that only a lucky seed could end. The other failures came from our own harness, which starved some tests and ignored SIGINT. |
+| 613 runs of the newest tests | One test that did not wait for a publication. |
+
+Repeats of a new test by its author had missed these, since the costly tests had been repeated least.
+
 ## Seen once, and not traced
 - A rename gave EISDIR where a local disk gave ENOTEMPTY, in [a check of 0.4.0](promise-check-of-0.4.0.md). Three new seeds of that check did not repeat it. By reading, the owner gives EISDIR for a file that is moved onto a folder above it, and only the kernel's own check gives ENOTEMPTY. We do not know that this was the call.
 - `umount` gave EBUSY in `TestUnbackedPagesGoBeforeTheirLeaseOnlyByTheRule`, with twenty tests in one process. Another test's fork may have had the descriptor, which is why [each test has its own process](test-queue.md).
-- Overwrites waited 17 s in an outage of the bucket with a paused node. The journals may have been full.
+- Overwrites waited 17 s in an outage of the bucket with a paused node. Their pacing in the record fits full journals.
+- Seven reads took up to 16.5 s during drains in outages of the bucket. They may have been for cold bytes.
+- `shoal clone` of 0.4.0 refused a path inside a project's mount of this release.
+- `del *` in `smbclient` reported an error beside a `._` file, though both files went.
