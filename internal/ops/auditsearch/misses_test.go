@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/project/survey"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -61,6 +62,31 @@ func TestASearchMissesNothingThatWasLogged(t *testing.T) {
 		cluster.Kill(simcluster.AllNodes)
 		if _, err := search(auditsearch.Query{}); !errors.Is(err, survey.ErrNoAnswer) {
 			t.Errorf("without nodes a search gives %v", err)
+		}
+	})
+}
+
+func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) {
+	knownbug.Open(t, "Q19", "the chmod is not found")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, root := t.Context(), fsop.User{}
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Shards: 1}))
+		defer cluster.Close()
+		c, operator := must(cluster.Client(ctx, "desk", "a")), cluster.Admin()
+		must(0, operator.ChangePolicy(ctx, config.PolicyChange{Audit: new(true)}))
+		time.Sleep(5 * time.Second)
+		show := must(c.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "reef", Mode: syscall.S_IFDIR | 0o755})).Ino
+		file := must(c.Create(ctx, root, fsop.Create{Dir: show, Name: "frame", Mode: syscall.S_IFREG | 0o644})).Ino
+		must(c.Link(ctx, root, fsop.Link{Ino: file, Dir: show, Name: "link"}))
+		must(0, c.Rename(ctx, root, fsop.Rename{Dir: show, Name: "link", NewDir: ident.Root, NewName: "link"}))
+		must(0, c.Remove(ctx, root, fsop.Remove{Dir: ident.Root, Name: "link"}))
+		must(c.SetAttr(ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o600))}))
+		must(0, operator.ShipEvents(ctx))
+		router := must(operator.Router(ctx))
+		defer router.Close()
+		namer := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}, Patience: time.Minute}
+		if result := must(auditsearch.Search(ctx, cluster.Bucket, namer, auditsearch.Query{Path: "/reef", Ops: []event.Op{event.Chmod}})); len(result.Found) != 1 {
+			t.Errorf("the chmod is not found: %+v", result)
 		}
 	})
 }
