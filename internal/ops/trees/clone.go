@@ -122,9 +122,10 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 	if hook := testHookListed.Load(); hook != nil {
 		(*hook)(from.path)
 	}
+	var last state
 	for try := 1; ; try++ {
-		copied, err := c.copyListed(ctx, from, dir, name)
-		if err == nil {
+		copied, err := c.copyListed(ctx, from, last, dir, name)
+		if last = copied; err == nil {
 			c.noteCopied(from.Ino, copied, dir, name)
 		}
 		isDir := from.Type == syscall.S_IFDIR
@@ -141,10 +142,10 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 }
 
 // copyListed clones the inode that was listed at a place, or fails with errUnsound.
-func (c *cloning) copyListed(ctx context.Context, from place, dir ident.Ino, name string) (copied state, _ error) {
+func (c *cloning) copyListed(ctx context.Context, from place, last state, dir ident.Ino, name string) (copied state, _ error) {
 	inode, err := c.open(ctx, c.source, from, 0)
 	if err == nil && c.checksPlaces() {
-		copied, err = c.copyChecked(ctx, from, inode, dir, name)
+		copied, err = c.copyChecked(ctx, from, inode, last, dir, name)
 	} else if err == nil {
 		if copied, err = c.copyInode(ctx, from, inode, dir, name); inode.IsDir() && !c.guarded {
 			err = cmp.Or(c.checkStayed(ctx, from), err)

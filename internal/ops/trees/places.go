@@ -33,8 +33,9 @@ func errRestless(path string) error {
 // checksPlaces is false where nothing moves, and where no catch-up would make up for a copy that is not kept.
 func (c *cloning) checksPlaces() bool { return c.catchesUp() && RuleCopiedInPlace.Kept() }
 
-// copyChecked clones an inode, and fails with errUnsound if it cannot keep the copy.
-func (c *cloning) copyChecked(ctx context.Context, from place, inode *fsop.Inode, dir ident.Ino, name string) (copied state, err error) {
+// copyChecked clones an inode, and fails with errUnsound if it cannot keep the copy. last is what the try before has returned,
+// after which the name was looked up. A folder that is still in that state has had it under the name.
+func (c *cloning) copyChecked(ctx context.Context, from place, inode *fsop.Inode, last state, dir ident.Ino, name string) (copied state, err error) {
 	inPlace := from.Inode != nil || from.dir == nil // One that came with its entry was read at the same instant.
 	if !inPlace {
 		found, err := c.source.Lookup(ctx, from.dir.Ino, from.Name)
@@ -55,10 +56,10 @@ func (c *cloning) copyChecked(ctx context.Context, from place, inode *fsop.Inode
 	}
 	isSound := inPlace && !moved
 	if inode.IsDir() {
-		isSound = now != nil && (isSound || c.wasSeenAs(inode.Ino, copied, inPlace)) && c.child(dir, name).followRights(now)
+		isSound = now != nil && (isSound || copied == last || c.wasSeenAs(inode.Ino, copied, inPlace)) && c.child(dir, name).followRights(now)
 	}
 	if !isSound {
-		return 0, cmp.Or(c.discard(ctx, from.path, dir, name), errUnsound)
+		return copied, cmp.Or(c.discard(ctx, from.path, dir, name), errUnsound)
 	}
 	return copied, nil
 }
