@@ -53,3 +53,20 @@ To take the schedule out, we ran 16 workers back to back for 10 s, with three no
 A task takes about a fifth more processor time. The largest part is the requests that N26's fix adds. The second sync lengthens each write, but its share of the processors is lost in the noise.
 With both fixes out, and those for full links left in, the cost is within 0.4.0's range. Both stay, since they prevent old attributes and an unseen loss.
 The runs are few and noisy, so the shares are rough.
+
+## With the later fixes
+
+We then ran `shoal bench lone` and the short night on 0.4.0 and on 674309e1, alternately, on 32 cores of a shared host. Every run held every gate.
+
+| Figure, in each run | 0.4.0 | 674309e1 |
+| --- | --- | --- |
+| A lone write of 4 KiB, median in ms | 1.21, 1.05, 1.30 | 1.97, 1.35, 1.90 |
+| Tasks per CPU-second | 0.45, 0.76, 0.63 | 0.70, 0.49, 0.64 |
+| A task's wait when steady, p99 in s | 6.50, 2.45, 6.08 | 4.16, 4.57, 7.53 |
+| The same while growing | 19.9, 4.22, 11.2 | 5.00, 18.7, 8.72 |
+| The same while shrinking | 18.3, 4.33, 11.2 | 5.31, 18.1, 10.1 |
+| The time that the shrink took, in s | 6.3, 4.3, 6.0 | 5.8, 9.3, 10.1 |
+| The machine's wait for its host's processors, in s | 305, 51, 238 | 32, 262, 132 |
+
+A lone write takes 29 to 63% longer. The night's waits follow the host's load in both builds, so these runs cannot tell the two apart. The slowest run of each left about 40 tasks unfinished.
+Two of the three shrinks took longer, and we have not traced that.

@@ -42,9 +42,10 @@ A full run failed in two tests that had passed on the same commit. One was a los
 | --- | --- |
 | 1,871 runs of the tests of mounts, commands and the Go client, two to a core | One script, whose two zones did not die at once. Its log showed a wrong advice too (O122). |
 | 5,045 runs of the other tests, without the race detector and at idle priority | A clone that chased a folder (D20), and a check of limits that only a lucky seed could end. The other failures came from our own harness, which starved some tests and ignored SIGINT. |
-| 613 runs of the newest tests | One test that did not wait for a publication. |
+| 1,615 runs of the newest tests | One test that did not wait for a publication. |
+| 84 runs of seeds and clones, after the later fixes | The test that had shown D20, now for a flaw in the fix of D21. |
 
-Repeats of a new test by its author had missed these, since the costly tests had been repeated least.
+Authors had repeated only their new tests. A fix can make an old test unsteady, so repeat those of its package too.
 
 ## Seen once, and not traced
 - A rename gave EISDIR where a local disk gave ENOTEMPTY, in [a check of 0.4.0](promise-check-of-0.4.0.md). Three new seeds of that check did not repeat it. By reading, the owner gives EISDIR for a file that is moved onto a folder above it, and only the kernel's own check gives ENOTEMPTY. We do not know that this was the call.
