@@ -32,6 +32,9 @@ var (
 	// CoveredRange lets a shard's summary say which files may have chunks to write afresh.
 	CoveredRange = Gate{Current, "freeing overwritten bytes through a failover"}
 
+	// Stakes lets a file with several names list those that it has in each project.
+	Stakes = Gate{Current, "leaving a project with the last name there"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 

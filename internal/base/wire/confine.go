@@ -33,7 +33,7 @@ const (
 	ByHandler
 )
 
-// Membership reports whether an inode is in a project. With orWas, it does not matter whether that project has ended.
+// Membership reports whether an inode is in a project. With orWas, it does not matter whether it has left, or that project has ended.
 type Membership func(_ context.Context, _ ident.Project, _ ident.Ino, orWas bool) (bool, error)
 
 // A Holder is a ByInodes request that may do no more than keep, use or give up what its sender has been granted.

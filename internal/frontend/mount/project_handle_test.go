@@ -66,7 +66,6 @@ func TestAHandleOfTheTopOfAUsersMountOpensNoOtherFolder(t *testing.T) {
 }
 
 func TestAFileLeavesAProjectWithItsLastNameThere(t *testing.T) {
-	knownbug.Open(t, "Q15", unix.EXDEV.Error())
 	own, start := withACLs(t, true)
 	dir := start().dir
 	must(t, errors.Join(os.Mkdir(dir+"/reef", 0o755), os.WriteFile(dir+"/skin", nil, 0o644), os.Link(dir+"/skin", dir+"/reef/skin")))

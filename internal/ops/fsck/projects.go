@@ -11,14 +11,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
-// checkProjects finds the inodes that are in a project's folder, and in no project. No inode leaves a project, so one that is
-// in none now was in none when its folder was seen to have been adopted.
+// checkProjects finds the inodes that are in a project's folder, and in no project. A file leaves a project with its last
+// name there, so a name that was read at another moment than its inode is looked up again.
 func (c *checker) checkProjects(ctx context.Context) error {
-	suspects := c.untagged
+	suspects, names := c.untagged, make([]audit.Name, len(c.untagged))
 	for ino, claim := range c.tree.claims {
 		for _, name := range c.tree.names[ino] {
 			if folder := c.tree.claims[name.Dir]; claim.Project == 0 && folder.Project != 0 && !folder.Queued {
-				suspects = append(suspects, audit.Untagged{Ino: ino, Project: folder.Project})
+				suspects, names = append(suspects, audit.Untagged{Ino: ino, Project: folder.Project}), append(names, name)
 			}
 		}
 	}
@@ -26,6 +26,12 @@ func (c *checker) checkProjects(ctx context.Context) error {
 	return c.each(ctx, "projects", len(suspects), func(ctx context.Context, i int) (func(), error) {
 		ino := suspects[i].Ino
 		reply, err := ask(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino})
+		if name := names[i]; err == nil && name.Dir != 0 {
+			var now *fsop.LookupReply
+			if now, err = ask(ctx, c, fsop.Lookup, name.Dir.Shard(), &fsop.LookupRequest{Dir: name.Dir, Name: name.Name}); err == nil && now.Entry.Ino != ino {
+				err = syscall.ESTALE
+			}
+		}
 		if errors.Is(err, syscall.ESTALE) || errors.Is(err, errUnserved) {
 			return func() {}, nil
 		}

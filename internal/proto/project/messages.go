@@ -1,6 +1,8 @@
 package project
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -8,6 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Totals Account Draw Grant Recall Holding SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply Member
+//msgp:vartuple Met MetNames
 //msgp:limit arrays:65536
 
 var (
@@ -19,6 +22,8 @@ var (
 	BeginAdoption = wire.Method[AdoptRequest, wire.Empty]{ID: 669, Name: "begin-adoption", Role: creds.Node}
 	// Tag puts inodes into the project of a folder that they are in.
 	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Admin}
+	// TagNames is Tag with the names of those inodes, and needs level.Stakes. It returns those that must be looked up again.
+	TagNames = wire.Method[MetNames, MetNames]{ID: 668, Name: "tag-names", Role: creds.Node, Lane: wire.Bulk}
 	// SetQuota goes to the project's bank, which is the shard of its top folder.
 	SetQuota = wire.Method[Quota, wire.Empty]{ID: 673, Name: "set-quota", Role: creds.Admin}
 	// DrawOnBank goes there too.
@@ -54,12 +59,46 @@ type TagRequest struct {
 	Inos    []ident.Ino
 }
 
+// NameID stands for a name in a folder, or with zero for one that is unknown.
+type NameID uint64
+
+// IDOfName returns zero for the empty name. Inodes store the result, so it must never change.
+func IDOfName(folder ident.Ino, name string) NameID {
+	if name == "" {
+		return 0
+	}
+	return NameID(max(xxh3.HashStringSeed(name, uint64(folder)), 1))
+}
+
+// Met is an entry that an adoption has met.
+type Met struct {
+	Ino  ident.Ino
+	Name string
+	// Named is a record of the inode's shard from before the entry was read. It is doubtful if the inode's names have changed since.
+	Named ident.Pos
+}
+
+// Undoubted is the Named of an entry that is to be taken as it is.
+const Undoubted = ^ident.Pos(0)
+
+// MetNames has entries of one folder, whose inodes are on one shard.
+type MetNames struct {
+	Shard   ident.Shard
+	Project ident.Project
+	Folder  ident.Ino
+	Met     []Met
+}
+
 // Member is an inode, with its project or zero.
 type Member struct {
 	Ino     ident.Ino
 	Project ident.Project
 	// Ended is set unless the inode is the top folder of a project, and has its name.
 	Ended bool
+	// MayLeave is set unless Project holds until that has ended.
+	MayLeave bool
+	// OrWasIn, unless zero, is a project that the asker wants as the answer if the inode has left it.
+	OrWasIn ident.Project
 }
 
 // Quota is a project's limit.

@@ -432,8 +432,8 @@ func (z *Holding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -445,6 +445,12 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Ended)
+	o = msgp.AppendBool(o, z.MayLeave)
+	o, err = z.OrWasIn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OrWasIn")
+		return
+	}
 	return
 }
 
@@ -481,6 +487,22 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayLeave, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayLeave")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.OrWasIn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrWasIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -495,7 +517,257 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize() + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.OrWasIn.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Met) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o = msgp.AppendString(o, z.Name)
+	o, err = z.Named.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Named")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Met) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Named.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Named")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Met) Msgsize() (s int) {
+	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Named.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MetNames) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o, err = z.Folder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Folder")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Met)))
+	for za0001 := range z.Met {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Met[za0001].Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Met", za0001, "Ino")
+			return
+		}
+		o = msgp.AppendString(o, z.Met[za0001].Name)
+		o, err = z.Met[za0001].Named.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Met", za0001, "Named")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MetNames) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Shard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Folder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Folder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Met")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Met) >= int(zb0002) {
+			z.Met = (z.Met)[:zb0002]
+		} else {
+			z.Met = make([]Met, zb0002)
+		}
+		for za0001 := range z.Met {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Met", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Met[za0001].Ino.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Met", za0001, "Ino")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Met[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Met", za0001, "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Met[za0001].Named.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Met", za0001, "Named")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MetNames) Msgsize() (s int) {
+	s = 1 + z.Shard.Msgsize() + z.Project.Msgsize() + z.Folder.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Met {
+		s += 1 + z.Met[za0001].Ino.Msgsize() + msgp.StringPrefixSize + len(z.Met[za0001].Name) + z.Met[za0001].Named.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NameID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NameID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = NameID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NameID) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

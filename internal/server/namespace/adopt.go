@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 // A folder that is in use becomes a project from the top down. Tagging a folder queues it, and its owner then tags what is
@@ -22,6 +23,9 @@ var (
 	RuleNoFolderEnters      = rule.Declare("no folder moves into one that is proposed as a project, or is being adopted")
 	RuleAwaitTaggingIntents = rule.Declare("an adoption lasts while an intent may tag an inode")
 )
+
+// mostTaggedBytes ends a batch whose inodes have long stakes.
+const mostTaggedBytes = 256 << 10
 
 // QueuedFolder is a tagged folder whose entries are yet to be tagged. With no Ino it stands for the adoption as a whole.
 type QueuedFolder struct {
@@ -54,7 +58,7 @@ func (t *Txn) Adopt(top ident.Ino) error {
 		return err
 	}
 	node, err := t.inode(fsop.AttrKey(top))
-	if err == nil && t.join(&node, ident.Project(top)) {
+	if err == nil && t.join(&node, ident.Project(top), 0) {
 		t.putInode(&node)
 	}
 	return err
@@ -102,25 +106,31 @@ func (t *Txn) enqueue(q QueuedFolder) {
 	t.Summary.Tagging++
 }
 
-// Tag puts a batch of the inodes that were found in a tagged folder into its project. It returns the rest.
-func (t *Txn) Tag(id ident.Project, inos []ident.Ino) (rest []ident.Ino, _ error) {
-	for i, ino := range inos {
-		node, err := t.inode(fsop.AttrKey(ino))
+// Tag puts a batch of the inodes that were met in a tagged folder into its project, and returns the rest. It passes over the
+// doubtful, which are the files that may have lost those names since.
+func (t *Txn) Tag(id ident.Project, folder ident.Ino, all []project.Met) (doubtful, rest []project.Met, _ error) {
+	for i, met := range all {
+		node, err := t.inode(fsop.AttrKey(met.Ino))
+		_, staked := node.stakeOf(id)
 		switch _, held := errors.AsType[*HeldError](err); {
-		case held && i > 0 || batchSize.Reached(i): // all at once, they might never be free
-			return inos[i:], nil
+		case held && i > 0 || batchSize.Reached(i) || t.draft.bytes > mostTaggedBytes: // all at once, they might never be free
+			return doubtful, all[i:], nil
 		case err != nil && !errors.Is(err, syscall.ESTALE):
-			return inos, err
-		case node.Nlink == 0 || node.Project == id:
+			return nil, all, err
+		case node.Nlink == 0 || node.Project == id && !staked:
 			continue
-		case node.Project != 0 || !node.IsDir() && node.Nlink > 1:
+		case node.Named > met.Named && !node.IsDir():
+			met.Named = node.Named
+			doubtful = append(doubtful, met)
+			continue
+		case node.Project != id && (node.Project != 0 || !node.IsDir() && node.Nlink > 1):
 			t.editAccount(id, func(a *account) { a.Shared++ })
 		}
-		if t.join(&node, id) {
+		if t.join(&node, id, project.IDOfName(folder, met.Name)) {
 			t.putInode(&node)
 		}
 	}
-	return nil, nil
+	return doubtful, nil, nil
 }
 
 // tagOnPath takes a TagStep.

@@ -27,7 +27,7 @@ func (p *planner) mayCross(r *fsop.Rename, from, to *place) (joins ident.Project
 		home = 0
 	}
 	if unknown != nil || moved.Attr.Project != 0 && home == to.dir.Project {
-		return 0, unknown
+		return home, unknown
 	}
 	return 0, err
 }

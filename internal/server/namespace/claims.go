@@ -6,10 +6,11 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 // A file is in one project, though hard links from before an adoption can give it names in several. Each of the others has a
-// claim on it, and the file goes to one of them once its own project has ended.
+// claim on it, and the file goes to one of them once it has left its own project, or that has ended.
 
 type claim struct {
 	holder ident.Project
@@ -23,20 +24,47 @@ func parseClaim(key string) claim {
 	return claim{ident.Project(number(key, 0)), ident.Ino(number(key, 1)), ident.Project(number(key, 2))}
 }
 
-// join tags an inode that is in no project, and claims a file that is in another. It reports whether the caller must store it.
-func (t *Txn) join(node *inode, id ident.Project) (tagged bool) {
-	if node.Project == 0 {
-		t.tag(node, id)
+// join tags an inode that is in no project, and claims a file that is in another. name is one that it has in the project,
+// or zero. It reports whether the caller must store the inode.
+func (t *Txn) join(node *inode, id ident.Project, name project.NameID) (changed bool) {
+	if node.Project != 0 {
+		return t.noteName(node, id, name, t.addClaim(node, id))
+	}
+	t.tag(node, id)
+	t.noteName(node, id, name, true)
+	return true
+}
+
+// addClaim reports whether the claim is a new one.
+func (t *Txn) addClaim(node *inode, heir ident.Project) bool {
+	return node.Project != heir && !node.IsDir() && t.putClaim(claim{node.Project, node.Ino, heir})
+}
+
+func (t *Txn) putClaim(c claim) (isNew bool) {
+	raw, err := t.Map.Get(c.key())
+	if t.fail(err); raw == nil {
+		t.draft.set(c.key(), marker)
+		t.Summary.Claims++
+	}
+	return raw == nil
+}
+
+// vacateClaims makes the claims on a file due, since that is leaving its project. To pass it on in the same record would let
+// the heir's quota refuse a removal.
+func (t *Txn) vacateClaims(node *inode) {
+	if t.Summary.Claims == 0 {
+		return
+	}
+	var claims []claim
+	t.fail(t.Map.Scan(claim{node.Project, node.Ino, 0}.key(), claim{node.Project, node.Ino + 1, 0}.key(), func(key string, _ []byte) bool {
+		claims = append(claims, parseClaim(key))
 		return true
+	}))
+	for _, c := range claims {
+		t.delete(c.key())
+		t.Summary.Claims--
+		t.putClaim(claim{vacated, c.ino, c.heir})
 	}
-	if key := (claim{node.Project, node.Ino, id}).key(); node.Project != id && !node.IsDir() {
-		raw, err := t.Map.Get(key)
-		if t.fail(err); raw == nil {
-			t.draft.set(key, marker)
-			t.Summary.Claims++
-		}
-	}
-	return false
 }
 
 // HasEnded reports whether a project's top folder is gone. That is for good.
@@ -67,7 +95,7 @@ func (t *Txn) Bequeath(ended ident.Project) (heirs []ident.Project, _ error) {
 	}
 	for i := 0; err == nil && i < len(claims); i++ {
 		node, err := t.inode(fsop.AttrKey(claims[i].ino))
-		if _, held := errors.AsType[*HeldError](err); held && i > 0 { // All at once, they might never be free.
+		if _, held := errors.AsType[*HeldError](err); held && i > 0 || t.draft.bytes > mostTaggedBytes { // All at once, they might never be free.
 			break
 		} else if err != nil && !errors.Is(err, syscall.ESTALE) {
 			return nil, err
@@ -77,7 +105,12 @@ func (t *Txn) Bequeath(ended ident.Project) (heirs []ident.Project, _ error) {
 		if t.Summary.Claims--; node.Project == ended {
 			node.Project = 0
 		}
-		if node.Nlink > 0 && t.join(&node, claims[i].heir) {
+		switch heir := claims[i].heir; {
+		case node.Nlink == 0 || node.hasLeft(heir):
+		case node.Project != 0:
+			t.addClaim(&node, heir)
+		default:
+			t.tag(&node, heir)
 			t.putInode(&node)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 // Facts holds the answers to the questions that planning has asked so far.
@@ -112,6 +113,8 @@ func (p *planner) find(dir ident.Ino, name string) (*place, error) {
 func (at *place) becomes(entry fsop.Entry) Step {
 	return Step{Ino: at.dir.Ino, Entry: &EntryStep{Name: at.name, Was: at.entry, Becomes: entry, Access: accessOf(&at.dir)}}
 }
+
+func (at *place) id() project.NameID { return project.IDOfName(at.dir.Ino, at.name) }
 
 func (at *place) isDir() bool { return at.entry.Type == syscall.S_IFDIR }
 
@@ -221,6 +224,7 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 		return nil, syscall.EPERM
 	}
 	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project, WhenReadOnly: at.passesFixityOn(), To: at.dir.Ino}
+	gains.Gains, gains.Untagged = at.id(), target.Attr.Project == 0
 	steps := []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}
 	if gains.Publishes = l.Replaces != 0; gains.Publishes {
 		steps = append([]Step{at.unlinks()}, steps...)
@@ -246,7 +250,7 @@ func (p *planner) remove(r *fsop.Remove) ([]Step, error) {
 }
 
 func (at *place) unlinks() Step {
-	return Step{Ino: at.entry.Ino, Links: &LinksStep{Add: -1, Owner: at.owner, RemovedIn: at.dir.Ino, WasWhenReadOnly: at.passesFixityOn(), From: at.dir.Ino}}
+	return Step{Ino: at.entry.Ino, Links: &LinksStep{Add: -1, Owner: at.owner, RemovedIn: at.dir.Ino, WasWhenReadOnly: at.passesFixityOn(), From: at.dir.Ino, Loses: at.id()}}
 }
 
 // fits checks that a call for a directory, or for anything else, has met that.

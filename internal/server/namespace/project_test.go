@@ -45,7 +45,10 @@ func beginAdoption(t *testing.T) *adoption {
 // visit tags those of a queued folder's entries that are named, as if the others had moved behind its cursor.
 func (x *adoption) visit(folder ident.Ino, entries ...ident.Ino) {
 	for _, ino := range entries {
-		must(x.t, x.of(ino).update(func(t *Txn) error { _, err := t.Tag(x.id, []ident.Ino{ino}); return err }))
+		must(x.t, x.of(ino).update(func(t *Txn) error {
+			_, _, err := t.Tag(x.id, folder, []project.Met{{Ino: ino, Named: project.Undoubted}})
+			return err
+		}))
 	}
 	must(x.t, x.of(folder).update(func(t *Txn) error { return t.Dequeue(QueuedFolder{x.id, folder}) }))
 }

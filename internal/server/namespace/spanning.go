@@ -85,6 +85,10 @@ type LinksStep struct {
 	From, To ident.Ino
 	// Hides is set if a job moves it to a private name, which publishes nothing.
 	Hides bool
+	// Loses and Gains are its names in From and To, or zero.
+	Loses, Gains project.NameID
+	// Untagged is set if a link was allowed because the file was in no project.
+	Untagged bool
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

@@ -698,8 +698,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -750,6 +750,17 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Hides)
+	o, err = z.Loses.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Loses")
+		return
+	}
+	o, err = z.Gains.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Gains")
+		return
+	}
+	o = msgp.AppendBool(o, z.Untagged)
 	return
 }
 
@@ -885,6 +896,30 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Loses.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loses")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Gains.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gains")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Untagged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Untagged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -899,13 +934,13 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinksStep) Msgsize() (s int) {
-	s = 1 + msgp.Int8Size + z.Parent.Msgsize()
+	s = 3 + msgp.Int8Size + z.Parent.Msgsize()
 	if z.Owner == nil {
 		s += msgp.NilSize
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize() + msgp.BoolSize
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize() + msgp.BoolSize + z.Loses.Msgsize() + z.Gains.Msgsize() + msgp.BoolSize
 	return
 }
 

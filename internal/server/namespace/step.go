@@ -177,7 +177,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 		}
 		return fsop.Attr{}, nil
 	case err != nil:
-	case step.Owner != nil && *step.Owner != node.UID:
+	case step.Owner != nil && *step.Owner != node.UID, step.Untagged && node.Project != 0 && !t.promised:
 		err = ErrRaced
 	case node.Queued != 0:
 		err = t.nameOrphan(&node)
@@ -206,9 +206,7 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	}
 	node.Named, node.Folder = t.pos, cmp.Or(step.Folder, node.Folder)
 	t.touchLinks(&node, step)
-	if step.Joins != 0 && RuleTagOnMove.Kept() {
-		t.join(&node, step.Joins)
-	}
+	t.followProjects(&node, step)
 	t.putInode(&node)
 	if node.IsDir() {
 		t.outdate(fsop.AccessKey(ino))

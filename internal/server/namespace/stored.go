@@ -13,7 +13,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
-//msgp:vartuple account bank allowance
+//msgp:vartuple stake account bank allowance
 //msgp:vartuple Mark piece sharedLayer
 //msgp:limit arrays:1048576
 //msgp:replace level.Level with:uint8
@@ -82,6 +82,14 @@ type inode struct {
 	Broken ident.Pos
 	// HeldAt is when a repair last asked that its names stay as they are, or zero.
 	HeldAt fsop.Time
+	// Stakes has the projects in which a file has, or has had, only some of its names.
+	Stakes []stake
+}
+
+// stake has a file's names in one project, as far as the adoption has come. It stays once it is empty.
+type stake struct {
+	Project ident.Project
+	Names   []project.NameID
 }
 
 // chunkRange has the chunks with First <= index < End.

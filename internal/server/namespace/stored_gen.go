@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1383,8 +1384,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1471,6 +1472,24 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "HeldAt")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stakes)))
+	for za0003 := range z.Stakes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Stakes[za0003].Project.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stakes", za0003, "Project")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Stakes[za0003].Names)))
+		for za0004 := range z.Stakes[za0003].Names {
+			o, err = z.Stakes[za0003].Names[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Stakes", za0003, "Names", za0004)
+				return
+			}
+		}
 	}
 	return
 }
@@ -1752,6 +1771,74 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stakes")
+			return
+		}
+		if zb0005 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Stakes) >= int(zb0005) {
+			z.Stakes = (z.Stakes)[:zb0005]
+		} else {
+			z.Stakes = make([]stake, zb0005)
+		}
+		for za0003 := range z.Stakes {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stakes", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Stakes[za0003].Project.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stakes", za0003, "Project")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stakes", za0003, "Names")
+					return
+				}
+				if zb0007 > zd3e68540limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Stakes[za0003].Names) >= int(zb0007) {
+					z.Stakes[za0003].Names = (z.Stakes[za0003].Names)[:zb0007]
+				} else {
+					z.Stakes[za0003].Names = make([]project.NameID, zb0007)
+				}
+				for za0004 := range z.Stakes[za0003].Names {
+					bts, err = z.Stakes[za0003].Names[za0004].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Stakes", za0003, "Names", za0004)
+						return
+					}
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1774,7 +1861,13 @@ func (z *inode) Msgsize() (s int) {
 	for za0002 := range z.Listed {
 		s += z.Listed[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + z.Broken.Msgsize() + z.HeldAt.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + z.Broken.Msgsize() + z.HeldAt.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Stakes {
+		s += 1 + z.Stakes[za0003].Project.Msgsize() + msgp.ArrayHeaderSize
+		for za0004 := range z.Stakes[za0003].Names {
+			s += z.Stakes[za0003].Names[za0004].Msgsize()
+		}
+	}
 	return
 }
 
@@ -2530,6 +2623,90 @@ func (z *sharedLayer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sharedLayer) Msgsize() (s int) {
 	s = 1 + z.Origin.Msgsize() + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *stake) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Project.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o, err = z.Names[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Names", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *stake) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Project.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Project")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if zb0002 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Names) >= int(zb0002) {
+			z.Names = (z.Names)[:zb0002]
+		} else {
+			z.Names = make([]project.NameID, zb0002)
+		}
+		for za0001 := range z.Names {
+			bts, err = z.Names[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *stake) Msgsize() (s int) {
+	s = 1 + z.Project.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += z.Names[za0001].Msgsize()
+	}
 	return
 }
 

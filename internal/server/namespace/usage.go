@@ -1,10 +1,12 @@
 package namespace
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
@@ -49,6 +51,7 @@ func (t *Txn) recharge(ino ident.Ino, node *inode) {
 	if id != was.Project {
 		if change = charge; was.Project != 0 {
 			t.editAccount(was.Project, func(a *account) { a.Used = a.Used.Minus(was.charge()) })
+			t.growth.Project = cmp.Or(t.growth.Project, was.Project)
 		}
 	}
 	if id != 0 && change != (project.Usage{}) {
@@ -136,11 +139,15 @@ func (v View) describe(a *project.Account) error {
 	return err
 }
 
-// ProjectOf returns an inode's project. It fails with ESTALE if there is no such inode.
-func (v View) ProjectOf(ino ident.Ino) (ident.Project, error) {
-	node, _, err := get[inode](v.Map, inodeKey(ino))
-	if err == nil && node.Project == 0 { // any other answer holds for as long as that project lasts
-		node.Attr, err = v.Attr(ino)
+// Membership fills in an inode's project. It fails with ESTALE if there is no such inode.
+func (v View) Membership(member *project.Member) error {
+	node, _, err := get[inode](v.Map, inodeKey(member.Ino))
+	if _, staked := node.stakeOf(node.Project); err == nil && (node.Project == 0 || staked && member.OrWasIn == 0) { // An intent may change that.
+		node, err = v.inode(fsop.AttrKey(member.Ino))
 	}
-	return node.Project, err
+	if member.Project = node.Project; node.hasLeft(member.OrWasIn) {
+		member.Project = member.OrWasIn
+	}
+	_, member.MayLeave = node.stakeOf(member.Project)
+	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -24,15 +25,29 @@ import (
 // foldersInARound is how much of its queue a shard reads at once.
 const foldersInARound = 64
 
-// tag puts inodes of this shard into a project.
+// tag puts inodes of this shard into a project for as long as that lasts.
 func (o accountant) tag(ctx context.Context, req *project.TagRequest) (*wire.Empty, error) {
+	nameless := &project.MetNames{Project: req.Project}
+	for _, ino := range req.Inos {
+		nameless.Met = append(nameless.Met, project.Met{Ino: ino, Named: project.Undoubted})
+	}
+	_, err := o.tagNames(ctx, nameless)
+	return &wire.Empty{}, err
+}
+
+// tagNames answers project.TagNames.
+func (o accountant) tagNames(ctx context.Context, req *project.MetNames) (*project.MetNames, error) {
 	defer o.startTagging()
-	var rest []ident.Ino
-	for inos := req.Inos; len(inos) > 0; inos = rest {
+	reply := &project.MetNames{}
+	var doubtful, rest []project.Met
+	for all := req.Met; len(all) > 0; all = rest {
 		err := o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
+			if req.Folder != 0 { // The sender has seen that level.
+				t.Raise(level.Stakes.Level)
+			}
 			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
-			for _, ino := range inos {
-				if _, err := t.Attr(ino); err != nil {
+			for _, met := range all {
+				if _, err := t.Attr(met.Ino); err != nil {
 					if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
 						missing = missing.Join(cold)
 					}
@@ -41,14 +56,15 @@ func (o accountant) tag(ctx context.Context, req *project.TagRequest) (*wire.Emp
 			if missing != nil {
 				return missing
 			}
-			rest, err = t.Tag(req.Project, inos)
+			doubtful, rest, err = t.Tag(req.Project, req.Folder, all)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
+		reply.Met = append(reply.Met, doubtful...)
 	}
-	return &wire.Empty{}, busyUnlessFinal(o.settleClaims())
+	return reply, busyUnlessFinal(o.settleClaims())
 }
 
 func (o accountant) startTagging() {
@@ -102,17 +118,14 @@ func (o accountant) tagEntries(folder namespace.QueuedFolder) error {
 		} else if err != nil {
 			return err
 		}
-		byShard := map[ident.Shard][]ident.Ino{}
+		byShard := map[ident.Shard][]project.Met{}
 		for _, entry := range page.Entries {
-			byShard[entry.Ino.Shard()], after = append(byShard[entry.Ino.Shard()], entry.Ino), fsop.CookieOf(entry.Name)
+			byShard[entry.Ino.Shard()], after = append(byShard[entry.Ino.Shard()], project.Met{Ino: entry.Ino, Name: entry.Name}), fsop.CookieOf(entry.Name)
 		}
 		var calls errgroup.Group
 		calls.SetLimit(survey.CallsAtOnce)
 		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-			calls.Go(func() error {
-				_, err := ask(o.ctx, o.host, project.Tag, shard, &project.TagRequest{Shard: shard, Project: folder.Project, Inos: byShard[shard]})
-				return err
-			})
+			calls.Go(func() error { return o.tagOnShard(folder, shard, byShard[shard]) })
 		}
 		if err := calls.Wait(); err != nil {
 			return err
@@ -120,6 +133,45 @@ func (o accountant) tagEntries(folder namespace.QueuedFolder) error {
 		more = page.More
 	}
 	return o.commits.Update(o.ctx, func(t *namespace.Txn) error { return t.Dequeue(folder) })
+}
+
+// mostDoubts keeps a file whose other names never rest from holding an adoption up.
+const mostDoubts = 8
+
+// tagOnShard tags the inodes of some entries, unless they lose those names first.
+func (o accountant) tagOnShard(folder namespace.QueuedFolder, shard ident.Shard, all []project.Met) error {
+	if !level.Stakes.Open(o.host.config.Load().Level) {
+		req := &project.TagRequest{Shard: shard, Project: folder.Project}
+		for _, met := range all {
+			req.Inos = append(req.Inos, met.Ino)
+		}
+		_, err := ask(o.ctx, o.host, project.Tag, shard, req)
+		return err
+	}
+	for doubts := 1; len(all) > 0; doubts++ {
+		doubtful, err := ask(o.ctx, o.host, project.TagNames, shard, &project.MetNames{Shard: shard, Project: folder.Project, Folder: folder.Ino, Met: all})
+		if err != nil {
+			return err
+		}
+		all = nil
+		for _, met := range doubtful.Met {
+			var entry fsop.Entry
+			err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
+				_, entry, err = t.Lookup(folder.Ino, met.Name)
+				return err
+			})
+			if err != nil && !errors.Is(err, syscall.ESTALE) {
+				return err
+			}
+			if doubts == mostDoubts {
+				met.Named = project.Undoubted
+			}
+			if entry.Ino == met.Ino {
+				all = append(all, met)
+			}
+		}
+	}
+	return nil
 }
 
 // watch sees to it that the end of an adoption is recorded. The caller holds o.mu.

@@ -16,8 +16,8 @@ import (
 // membersInAGeneration bounds a node's table of members to about 35 MiB.
 const membersInAGeneration = 400_000
 
-// members remembers the projects of the inodes that confined clients have named to a node. No inode leaves a project before
-// that has ended, so an entry can say yes until then. It never says no.
+// members remembers the projects of the inodes that confined clients have named to a node. An entry can say yes until that
+// project has ended, and never says no. A file that may leave sooner gets none, so its owner is asked each time.
 type members struct {
 	host *Host
 
@@ -27,14 +27,14 @@ type members struct {
 
 // isIn is the node's wire.Membership.
 func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino, orWas bool) (bool, error) {
-	if in, err := m.wasIn(ctx, id, ino); !in || orWas || !RuleProjectsEnd.Kept() {
+	if in, err := m.wasIn(ctx, id, ino, orWas); !in || orWas || !RuleProjectsEnd.Kept() {
 		return in, err
 	}
 	ended, err := m.host.projectTerms.hasEnded(ctx, id)
 	return !ended && err == nil, err
 }
 
-func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino) (bool, error) {
+func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino, orHasLeft bool) (bool, error) {
 	if m.note(ino, 0) == id {
 		return true, nil
 	}
@@ -42,9 +42,15 @@ func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino) (b
 	if err := m.host.Router.Ready(ctx); err != nil || int(ino.Shard()) >= m.host.Router.Table().Shards() {
 		return false, err
 	}
-	member, err := ask(ctx, m.host, project.Of, ino.Shard(), &project.Member{Ino: ino})
+	asked := &project.Member{Ino: ino}
+	if orHasLeft {
+		asked.OrWasIn = id
+	}
+	member, err := ask(ctx, m.host, project.Of, ino.Shard(), asked)
 	if err != nil {
 		return false, err
+	} else if member.MayLeave {
+		return member.Project == id, nil
 	}
 	return m.note(ino, member.Project) == id, nil
 }
@@ -70,7 +76,7 @@ func (o accountant) projectOf(ctx context.Context, member *project.Member) (*pro
 		if member.Ended, err = v.HasEnded(ident.Project(member.Ino)); err != nil {
 			return err
 		}
-		if member.Project, err = v.ProjectOf(member.Ino); errors.Is(err, syscall.ESTALE) {
+		if err = v.Membership(member); errors.Is(err, syscall.ESTALE) {
 			return nil
 		}
 		return err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -19,7 +20,7 @@ import (
 )
 
 func TestAProjectThatWasOverItsQuotaRefillsOnlyUpToIt(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 76, Shards: 2}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 76, Shards: 2, Level: level.Previous}, func(w world) {
 		const piece, quota = 1000, 3000
 		c := w.client("artist")
 		for name, hadQuota := range map[string]bool{"first": false, "lowered": true} {
@@ -41,6 +42,7 @@ func TestAProjectThatWasOverItsQuotaRefillsOnlyUpToIt(t *testing.T) {
 }
 
 // lendToAShowThatEnds returns a file of the folder "library", which has also had a name in a full project that is now gone.
+// Before level 5 the file still names that project.
 func (w world) lendToAShowThatEnds(c *fsclient.Client) ident.Ino {
 	texture := w.create(c, w.create(c, ident.Root, "library", syscall.S_IFDIR), "texture", syscall.S_IFREG)
 	w.write(c, texture, 0, make([]byte, 100))
@@ -54,14 +56,14 @@ func (w world) lendToAShowThatEnds(c *fsclient.Client) ident.Ino {
 }
 
 func TestAQuotaEndsWithItsProject(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 77, Shards: 2}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 77, Shards: 2, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
 		w.write(c, w.lendToAShowThatEnds(c), 100, make([]byte, 100))
 	})
 }
 
 func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 78, Shards: 2}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 78, Shards: 2, Level: level.Previous}, func(w world) {
 		w.lendToAShowThatEnds(w.client("artist"))
 		if got := w.adopt("library").Usage; got != (project.Usage{Bytes: 100, Files: 2}) {
 			w.Errorf("the library counts %+v", got)
@@ -70,7 +72,7 @@ func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 82, Shards: 4}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 82, Shards: 4, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
 		_, err := c.Link(w.ctx, root, fsop.Link{Ino: w.lendToAShowThatEnds(c), Dir: ident.Root, Name: "again"})
 		w.must(err)
@@ -79,7 +81,7 @@ func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
 
 func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
 	vendorFollows := func() (follows bool) {
-		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4}, func(w world) {
+		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4, Level: level.Previous}, func(w world) {
 			c := w.client("artist")
 			library, show := w.create(c, ident.Root, "library", syscall.S_IFDIR), w.create(c, ident.Root, "show", syscall.S_IFDIR)
 			texture := w.create(c, library, "texture", syscall.S_IFREG)
@@ -179,7 +181,7 @@ func TestTheRoomThatARemovalMakesCanBeUsedAtOnce(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectIsNotLinkedPastAQuota(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 86, Shards: 4}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 86, Shards: 4, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
 		texture, reef := w.lendToAShowThatEnds(c), w.create(c, ident.Root, "reef", syscall.S_IFDIR)
 		w.adopt("reef")

@@ -39,6 +39,7 @@ func (h *Host) serveProjects() {
 	handleAs(h, project.Adopt, func(*project.AdoptRequest) ident.Shard { return ident.Root.Shard() }, accountant.admitProject)
 	handleAs(h, project.BeginAdoption, func(r *project.AdoptRequest) ident.Shard { return r.Top.Shard() }, accountant.adopt)
 	handleAs(h, project.Tag, func(r *project.TagRequest) ident.Shard { return r.Shard }, accountant.tag)
+	handleAs(h, project.TagNames, func(r *project.MetNames) ident.Shard { return r.Shard }, accountant.tagNames)
 	handleAs(h, project.SetQuota, func(r *project.Quota) ident.Shard { return r.Project.Top().Shard() }, accountant.setQuota)
 	handleAs(h, project.DrawOnBank, func(r *project.Draw) ident.Shard { return r.Project.Top().Shard() }, accountant.answerDraw)
 	handleAs(h, project.RecallAllowance, func(r *project.Recall) ident.Shard { return r.Shard }, accountant.yield)

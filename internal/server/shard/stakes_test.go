@@ -1,0 +1,151 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+func (w world) addName(c *fsclient.Client, file, dir ident.Ino, name string) {
+	w.Helper()
+	_, err := c.Link(w.ctx, root, fsop.Link{Ino: file, Dir: dir, Name: name})
+	w.must(err)
+}
+
+func (w world) mayChmod(vendor *fsclient.Client, file ident.Ino) bool {
+	_, err := vendor.SetAttr(w.ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o666))})
+	return err == nil
+}
+
+func TestAFileIsOnlyInAProjectInWhichItHasAName(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 91, Shards: 4}, func(w world) {
+		c := w.client("artist")
+		texture := w.create(c, ident.Root, "texture", syscall.S_IFREG)
+		w.write(c, texture, 0, make([]byte, 100))
+		var shows [4]ident.Ino
+		var vendors [4]*fsclient.Client
+		for i := range shows {
+			shows[i] = w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR)
+			w.addName(c, texture, shows[i], "a")
+		}
+		for i := range shows {
+			vendors[i] = w.vendor(w.adopt(fmt.Sprint(i)).ID)
+		}
+		w.setQuota("2", 1, 1)
+		w.addName(c, texture, shows[0], "b")
+		w.must(c.Rename(w.ctx, root, fsop.Rename{Dir: shows[0], Name: "a", NewDir: shows[0], NewName: "c"}))
+		for _, step := range []struct {
+			show   int
+			name   string
+			holder int
+		}{{0, "c", 0}, {1, "a", 0}, {3, "a", 0}, {0, "b", 2}, {2, "a", -1}} {
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: shows[step.show], Name: step.name}))
+			if step.show != step.holder && w.mayChmod(vendors[step.show], texture) {
+				w.Errorf("just after %v its vendor changes the file", step)
+			}
+			time.Sleep(10 * time.Second)
+			for i, show := range shows {
+				want := int64(0)
+				if i == step.holder {
+					want = w.du(c, show).Bytes
+				}
+				if got, may := w.adopt(fmt.Sprint(i)).Bytes, w.mayChmod(vendors[i], texture); got != want || may != (i == step.holder) {
+					w.Errorf("after %v project %d counts %d bytes, and its vendor changes the file: %v", step, i, got, may)
+				}
+			}
+		}
+		w.addName(c, texture, ident.Root, "again")
+	})
+}
+
+func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
+	knownbug.Open(t, "Q15", "the vendor changes the file")
+	simulate(t, simcluster.Options{Seed: 94, Shards: 2, Level: level.Previous}, func(w world) {
+		c := w.client("artist")
+		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		w.addName(c, texture, show, "a")
+		vendor := w.vendor(w.adopt("show").ID)
+		w.must(w.Finalize(w.ctx))
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "a"}))
+		if w.mayChmod(vendor, texture) {
+			w.Error("the vendor changes the file")
+		}
+	})
+}
+
+func TestAVendorSavesAndUnlocksAFileThatHasLeft(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 92, Shards: 4}, func(w world) {
+		c := w.client("artist")
+		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		w.write(c, texture, 0, []byte("oak"))
+		w.addName(c, texture, show, "a")
+		file := w.vendor(w.adopt("show").ID).Open(texture)
+		w.must(file.TryLock(w.ctx, fsop.Lock{Type: fsop.Exclusive}))
+		lease, err := file.LeaseWrites(w.ctx, root)
+		w.must(err)
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "a"}))
+		w.must(lease.WriteBack(w.ctx, []byte("elm"), 0))
+		w.must(lease.Release(w.ctx))
+		w.must(file.TryLock(w.ctx, fsop.Lock{}))
+		w.must(c.Open(texture).TryLock(w.ctx, fsop.Lock{Type: fsop.Exclusive}))
+	})
+}
+
+func TestAnAdoptionCountsOnlyTheLinksThatOutlastIt(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 93, Shards: 4}, func(w world) {
+		c := w.client("artist")
+		library, show := w.create(c, ident.Root, "library", syscall.S_IFDIR), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		folders := []ident.Ino{show}
+		for i := range 5 {
+			folders = append(folders, w.create(c, folders[i], "sub", syscall.S_IFDIR))
+		}
+		const files = 120
+		for i := range files {
+			file := w.create(c, library, fmt.Sprint(i), syscall.S_IFREG)
+			w.addName(c, file, folders[i%6], fmt.Sprint("a", i))
+			w.addName(c, file, folders[i%5], fmt.Sprint("b", i))
+		}
+		remove := func(dir ident.Ino, prefix string, i int) {
+			if err := c.Remove(w.ctx, root, fsop.Remove{Dir: dir, Name: fmt.Sprint(prefix, i)}); err != nil {
+				w.Error(err)
+			}
+		}
+		var jobs sync.WaitGroup
+		jobs.Go(func() {
+			for top := (fsop.Inode{}); top.Project == 0 && w.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				top, _, _ = c.Stat(w.ctx, show)
+			}
+			for i := range files {
+				jobs.Go(func() {
+					time.Sleep(rand.N(30 * time.Millisecond))
+					if remove(folders[i%6], "a", i); i%7 != 0 {
+						remove(folders[i%5], "b", i)
+					}
+				})
+			}
+		})
+		check := func() {
+			time.Sleep(time.Second)
+			if got, want := w.adopt("show").Usage, w.du(c, show); got != want {
+				w.Errorf("the project counts %+v, and has %+v", got, want)
+			}
+		}
+		w.adopt("show")
+		jobs.Wait()
+		check()
+		for i := 0; i < files; i += 7 {
+			remove(folders[i%5], "b", i)
+		}
+		check()
+	})
+}
