@@ -24,6 +24,10 @@ import (
 // Whatever is in the source when such a round begins is in some folder. It has either kept its name there since the listing,
 // or has arrived. So one round is enough, unless an owner has forgotten, or the round leaves a living inode without a place.
 // If those are only files, the later rounds owe the clone nothing else, so a stream of new files cannot keep it going.
+//
+// An older folder that arrives has files of its own, which may move on before its listing, so it takes another round. But a round
+// that lacks nothing else has met every folder that was in the source when it began. Any other has come from outside since, so
+// it holds nothing that the clone must have, apart from what has arrived in it. A stream of those cannot keep it going either.
 
 // RuleCatchUp is what makes a clone whole beside renames.
 var RuleCatchUp = rule.Declare("a clone copies what was renamed behind its walk")
@@ -55,7 +59,7 @@ func (c *cloning) checkIntact(ctx context.Context, source place) error {
 
 // catchUp follows the walk of a live tree.
 func (c *cloning) catchUp(ctx context.Context) error {
-	c.walked = true
+	c.walked, c.walkedAt = true, c.clock.Now()
 	asked, dropped := 0, false // So many folders have answered in this round.
 	c.unsettled.Store(true)
 	for range mostRounds {
@@ -96,10 +100,10 @@ func (c *cloning) gather(ctx context.Context, folders []*folder) error {
 		return place{path: f.path}.fail("clone", unlessGone(err))
 	})
 	for _, f := range folders {
-		if f.fromBirth && !c.made[f.from.Ino] { // It has older files, which may have moved on before its listing.
-			f.fromBirth = false
-			c.unsettled.Store(true)
+		if f.fromBirth && !c.isNewcomer(f.from.Ino) {
+			f.fromBirth, c.metOlder = false, true
 		}
+		f.fromBirth = f.fromBirth && !f.partlyKnown
 		if err == nil && f.left && f.isKept() {
 			err = c.replace(ctx, f)
 		}
@@ -147,6 +151,9 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 	if f.since = now.Attr.DataVersion; !now.Forgotten {
 		return now, nil
 	}
+	if f.partlyKnown = c.knowsEnough(f, now); f.partlyKnown {
+		return now, nil
+	}
 	f.fromBirth = false
 	c.unsettled.Store(true)
 	return now, c.each(ctx, c.source, f.path, &f.from, func(_ context.Context, at place) error {
@@ -155,6 +162,14 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 		}
 		return nil
 	})
+}
+
+// knowsEnough reports whether all that an owner has forgotten of a folder that has arrived is from before the catch-up. Its
+// listing has then shown each subfolder that it has had since, unless that is among the arrivals. The margin is for clocks' rates.
+func (c *cloning) knowsEnough(f *folder, now *treejob.ArrivalsReply) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return f.fromBirth && f.isKept() && !c.made[f.from.Ino] && now.KnownFor-now.KnownFor/10 > c.clock.Now().Sub(c.walkedAt)
 }
 
 // hasLeft reports whether a folder has been removed, or moved out of the source, or is being emptied by a removal.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -21,6 +22,8 @@ type cloning struct {
 	*Job
 	source   fsclient.Bulk
 	snapshot ident.Epoch // It is that of the source, or zero.
+	clock    clock.Clock
+	walkedAt clock.Instant // It is when the catch-up began.
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
 	ledger

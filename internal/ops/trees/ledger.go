@@ -21,8 +21,10 @@ type folder struct {
 	name       string    // It is that of the copy in the parent's.
 	parent     *folder   // It is nil for the top.
 	since      ident.Pos // All that had arrived by this version is known.
-	// fromBirth is set if it was made after the walk began, and all that has ever arrived in it is known.
+	// fromBirth is set if it is a newcomer, and all that has ever arrived in it is known.
 	fromBirth bool
+	// partlyKnown says that the last answer has lacked only arrivals that do not matter while its copy is kept.
+	partlyKnown bool
 	// left says that its copy cannot be kept, and dropped that the copy has been removed.
 	left, dropped bool
 	// handedOver says that its owner or its ACL has changed since it was listed.
@@ -85,6 +87,10 @@ type ledger struct {
 	seen     map[ident.Ino]sighting
 	// made has the folders that are known to have been made since the walk began.
 	made map[ident.Ino]bool
+	// metOlder says that this round has met a folder that may have been in the source all along.
+	metOlder bool
+	// census, unless nil, has every folder that was in the source when some earlier round began.
+	census map[ident.Ino]bool
 	// walked is set once the first walk is over.
 	walked bool
 	// unsettled says that the present round is not enough.
@@ -147,6 +153,10 @@ func (l *ledger) beginsRound(lastIsOver bool) bool {
 	switch {
 	case l.unsettled.Swap(false):
 		l.onlyOwed = false
+	case lastIsOver && l.metOlder:
+		if l.onlyOwed = false; l.census == nil {
+			l.takeCensus()
+		}
 	case lastIsOver && l.missed:
 		for ino := range l.arrivals { // Its copy may be in a new folder, whose drop unsettles nothing.
 			l.owed[ino] = l.owed[ino] || !l.onlyOwed
@@ -155,8 +165,20 @@ func (l *ledger) beginsRound(lastIsOver bool) bool {
 	default:
 		return false
 	}
-	l.round, l.missed = l.round+1, false
+	l.round, l.missed, l.metOlder = l.round+1, false, false
 	return true
+}
+
+func (l *ledger) takeCensus() {
+	l.census = map[ident.Ino]bool{}
+	for _, f := range l.met {
+		l.census[f.from.Ino] = true
+	}
+}
+
+// isNewcomer reports whether a folder is known to have been outside the source, or not yet made, since the walk began.
+func (l *ledger) isNewcomer(folder ident.Ino) bool {
+	return l.made[folder] || l.census != nil && !l.census[folder]
 }
 
 func (l *ledger) noteCopied(from ident.Ino, copied state, in ident.Ino, name string) {
@@ -177,7 +199,7 @@ func (l *ledger) noteArrived(in *folder, entries []fsop.DirEntry, made []ident.I
 		}
 	}
 	for _, ino := range made {
-		l.made[ino] = true
+		l.made[ino] = l.made[ino] || !in.fromBirth || l.made[in.from.Ino] // Otherwise the answer reaches back before the walk.
 	}
 }
 
@@ -199,7 +221,7 @@ func (l *ledger) forget(at arrival, inode *fsop.Attr) {
 	defer l.mu.Unlock()
 	switch delete(l.arrivals, inode.Ino); {
 	case !inode.IsDir():
-	case inode.Nlink > 0 && !l.made[inode.Ino]:
+	case inode.Nlink > 0 && !l.isNewcomer(inode.Ino):
 		l.unsettled.Store(true)
 	default:
 		l.met = append(l.met, &folder{path: at.in.path, from: *inode, parent: at.in, since: inode.Ino.Born(), fromBirth: true, dropped: true})

@@ -16,8 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -225,7 +225,6 @@ func TestACloneHasAllThatKeepsMovingInItsSource(t *testing.T) {
 }
 
 func TestACloneEndsBesideAStreamOfPublishedFolders(t *testing.T) {
-	knownbug.OnRequest(t, "D26") // It takes every round that a clone may have.
 	withShot(t, func(s studio) {
 		var over atomic.Bool
 		var jobs sync.WaitGroup
@@ -243,6 +242,50 @@ func TestACloneEndsBesideAStreamOfPublishedFolders(t *testing.T) {
 			})
 		}
 		s.must(s.job(root).Clone(s.ctx, "/shot", "/copy"))
+	})
+}
+
+func TestACloneEndsBesideAStreamOfFoldersThatNoOwnerRemembers(t *testing.T) {
+	withShot(t, func(s studio) {
+		const tasks = 110
+		for i := range tasks {
+			s.must(s.tree.MkdirAll(fmt.Sprint("task", i, "/beauty"), 0o755))
+		}
+		s.Kill(simcluster.AllNodes)
+		s.Start(simcluster.AllNodes)
+		s.must(s.AwaitSettled(s.ctx))
+		time.Sleep(time.Minute)
+		var next atomic.Int64
+		defer trees.BeforeCopying(func(path string) {
+			if strings.HasSuffix(path, "/frame39") || strings.HasSuffix(path, "/beauty") {
+				name := fmt.Sprint("task", next.Add(1))
+				if err := errors.Join(s.tree.WriteFile(name+"/done", nil, 0o644), s.tree.Rename(name, "shot/"+name)); err != nil {
+					s.Error(err)
+				}
+			}
+		})()
+		s.must(s.job(root).Clone(s.ctx, "/shot", "/copy"))
+	})
+}
+
+func TestACloneHasAFileThatLeavesASubfolderOfOneThatHasDodgedIt(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("shot/late/task/sub", 0o755), s.tree.WriteFile("shot/late/task/sub/key", nil, 0o644))
+		dodge := sync.OnceValue(func() error { return s.tree.Rename("shot/late/task", "shot/task") })
+		leave := sync.OnceValue(func() error { return s.tree.Rename("shot/task/sub", "shot/sub") })
+		flee := sync.OnceValue(func() error { return s.tree.Rename("shot/sub/key", "shot/key") })
+		defer trees.BeforeCopying(func(path string) {
+			if step := map[string]func() error{"/late": dodge, "/task": leave, "/sub": flee}[strings.TrimPrefix(path, treejob.SourcePath)]; step != nil {
+				_ = step() // It is checked below.
+			}
+		})()
+		s.must(s.job(root).Clone(s.ctx, "/shot", "/copy"), dodge(), leave(), flee())
+		for path := range s.describe("copy") {
+			if strings.HasSuffix(path, "/key") {
+				return
+			}
+		}
+		s.Error("the clone lacks the file")
 	})
 }
 

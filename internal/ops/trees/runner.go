@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -46,7 +47,7 @@ func NewRunner(o node.Options, addr string) treejob.Runner {
 		j := NewJob(client, run.User)
 		j.project, j.ref, j.guarded = run.Project, treejob.Ref{Dir: run.Target.Dir, ID: run.ID}, level.GuardedJobs.Open(client.Level())
 		run.Progress(func() (done, total int64) { return j.Done.Load(), j.Total.Load() })
-		return (&running{Job: j, run: run, attempt: o.Random.Uint64()}).finish(ctx)
+		return (&running{Job: j, run: run, clock: o.Clock, attempt: o.Random.Uint64()}).finish(ctx)
 	}
 }
 
@@ -54,6 +55,7 @@ func NewRunner(o node.Options, addr string) treejob.Runner {
 type running struct {
 	*Job
 	run     *treejob.Run
+	clock   clock.Clock
 	attempt uint64
 	target  place
 }
@@ -94,7 +96,7 @@ func (r *running) enter(ctx context.Context, tree fsclient.Bulk, named treejob.P
 
 // buildClone starts afresh, since an earlier runner may still be changing what it has built.
 func (r *running) buildClone(ctx context.Context) error {
-	c := &cloning{Job: r.Job, source: r.client.Bulk(r.run.Snapshot), snapshot: r.run.Snapshot}
+	c := &cloning{Job: r.Job, source: r.client.Bulk(r.run.Snapshot), snapshot: r.run.Snapshot, clock: r.clock}
 	source := place{path: treejob.SourcePath, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: r.run.Source.Ino}}}
 	err := r.tidy(ctx)
 	if errors.Is(err, errUntidy) { // The end of the run tries again.

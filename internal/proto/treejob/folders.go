@@ -1,6 +1,8 @@
 package treejob
 
 import (
+	"time"
+
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -52,4 +54,6 @@ type ArrivalsReply struct {
 	SalvagedAt ident.Pos
 	// Named is the last record that added, moved or removed one of its own names, or zero. One may ask that of a file too.
 	Named ident.Pos
+	// KnownFor goes with Forgotten. For at least so long no subfolder has left, and nothing has arrived that Entries lacks.
+	KnownFor time.Duration
 }

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ArrivalsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -58,6 +58,7 @@ func (z *ArrivalsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Named")
 		return
 	}
+	o = msgp.AppendDuration(o, z.KnownFor)
 	return
 }
 
@@ -186,6 +187,14 @@ func (z *ArrivalsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KnownFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -208,7 +217,7 @@ func (z *ArrivalsReply) Msgsize() (s int) {
 	for za0002 := range z.Made {
 		s += z.Made[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + 1 + z.Condemned.Dir.Msgsize() + msgp.Uint64Size + z.SalvagedAt.Msgsize() + z.Named.Msgsize()
+	s += msgp.BoolSize + 1 + z.Condemned.Dir.Msgsize() + msgp.Uint64Size + z.SalvagedAt.Msgsize() + z.Named.Msgsize() + msgp.DurationSize
 	return
 }
 

@@ -135,6 +135,7 @@ func (t *Txn) setEntry(ino ident.Ino, step *EntryStep) error {
 	}
 	if step.Was.Type == syscall.S_IFDIR {
 		dir.Nlink--
+		t.Deserted = append(t.Deserted, ino)
 	}
 	if step.Becomes.Type == syscall.S_IFDIR {
 		dir.Nlink++

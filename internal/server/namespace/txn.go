@@ -34,7 +34,9 @@ type Txn struct {
 	GivenAway bool
 	// Named lists the names that the record changes.
 	Named []fsop.Named
-	// Creates says that any such name is that of a new inode.
+	// Deserted lists the folders in which any such name was a subfolder's.
+	Deserted []ident.Ino
+	// Creates says that any name in Named is that of a new inode.
 	Creates bool
 	// Emptied lists the packs that nothing needs after the record.
 	Emptied []chunk.Object
@@ -151,7 +153,7 @@ func (t *Txn) Err() error { return t.failure }
 
 // undo forgets all that the Txn has done.
 func (t *Txn) undo() {
-	t.Named, t.growth = nil, growth{}
+	t.Named, t.Deserted, t.growth = nil, nil, growth{}
 	t.draft.writes, t.draft.index = t.draft.writes[:0], nil
 	t.Summary, t.Outdated, t.Emptied, t.Resized, t.GivenAway = t.before, nil, nil, false, false
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -22,6 +23,9 @@ var mostArrivals = limit.Declare("arrivals that an owner remembers", 2048, 16)
 type arrivals struct {
 	latest []arrival
 	from   ident.Pos // latest lacks none from this record on. It is zero before the owner's first.
+	// deserted has the last record in which each folder has lost a subfolder. It lacks none after desertedAfter.
+	deserted      map[ident.Ino]ident.Pos
+	desertedAfter ident.Pos
 }
 
 type arrival struct {
@@ -33,6 +37,15 @@ type arrival struct {
 // note takes the names that a record changes.
 func (a *arrivals) note(pos ident.Pos, t *namespace.Txn) {
 	a.from = cmp.Or(a.from, pos)
+	for _, folder := range t.Deserted {
+		if a.deserted == nil {
+			a.deserted = map[ident.Ino]ident.Pos{}
+		} else if mostArrivals.Reached(len(a.deserted)) {
+			a.desertedAfter = slices.Sorted(maps.Values(a.deserted))[len(a.deserted)/2]
+			maps.DeleteFunc(a.deserted, func(_ ident.Ino, at ident.Pos) bool { return at <= a.desertedAfter })
+		}
+		a.deserted[folder] = pos
+	}
 	for _, name := range t.Named {
 		if name.Ino == 0 || t.Creates && name.Type != syscall.S_IFDIR {
 			continue
@@ -45,6 +58,14 @@ func (a *arrivals) note(pos ident.Pos, t *namespace.Txn) {
 	}
 }
 
+// knownAfter returns the record from which treejob.ArrivalsReply.KnownFor counts.
+func (a *arrivals) knownAfter(folder *fsop.Attr) ident.Pos {
+	if a.from == 0 {
+		return folder.DataVersion
+	}
+	return min(folder.DataVersion, max(a.from-1, a.desertedAfter, a.deserted[folder.Ino]))
+}
+
 // tellArrivals answers treejob.Arrivals.
 func (o foreman) tellArrivals(ctx context.Context, req *treejob.ArrivalsRequest) (reply *treejob.ArrivalsReply, _ error) {
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
@@ -52,6 +73,7 @@ func (o foreman) tellArrivals(ctx context.Context, req *treejob.ArrivalsRequest)
 			return err
 		}
 		reply.Forgotten = o.treeJobs.arrivals.from == 0 || req.Since+1 < o.treeJobs.arrivals.from
+		reply.KnownFor = o.history.age(o.host.Clock.Now(), o.treeJobs.arrivals.knownAfter(&reply.Attr))
 		for _, a := range o.treeJobs.arrivals.latest {
 			if a.Dir == req.Folder && req.Since < a.pos && a.pos <= reply.Attr.DataVersion {
 				reply.Entries = append(reply.Entries, fsop.DirEntry{Name: a.Name, Entry: a.Entry})
