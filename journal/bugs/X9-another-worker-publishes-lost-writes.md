@@ -11,7 +11,7 @@
 **Fix.** A writer whose write is refused, after a cut or for a quota, tells the owner before it tells its job. The owner marks the file as a salvage does, so nobody can rename or link it until its bytes change.
 The inode remembers which lease was broken until then, so a late word does not bar a file that a rerun has written since.
 
-At first the mark also failed `shoal rm` of the file, which moves it to a private name, as a tester, a model, found. Such a move is now allowed (`trees.TestAFileThatHasLostAWriteCanBeRemoved`). A clone is a copy, and has no mark.
+At first the mark also failed `shoal rm` of the file, which moves it to a private name, as a tester, a model, found. Such a move is now allowed (`trees.TestAFileThatHasLostAWriteCanBeRemoved`). A clone at first dropped the mark, and so could be published. From level 5 it keeps it (`trees.TestTheCloneOfAFileThatHasLostAWriteCannotBePublishedEither`).
 Another found that `chmod a-w` still made a marked file immutable, so that it could be neither mended nor moved. It now stays mutable (`fsclient.TestAFileThatHasLostAWriteDoesNotBecomeImmutable`).
 
 **Cost.** One more call and commit for each such loss.

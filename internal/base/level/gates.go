@@ -35,6 +35,12 @@ var (
 	// Stakes lets a file with several names list those that it has in each project.
 	Stakes = Gate{Current, "leaving a project with the last name there"}
 
+	// OtherFolders lets a file with several names list their folders.
+	OtherFolders = Gate{Current, "the paths of hard links in the audit log"}
+
+	// ShortClones lets the clone of a file that has lost a write be marked like it.
+	ShortClones = Gate{Current, "marking the clones of files that have lost writes"}
+
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/ops/auditsearch"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/event"
@@ -66,11 +67,17 @@ func TestASearchMissesNothingThatWasLogged(t *testing.T) {
 	})
 }
 
-func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) {
-	knownbug.Open(t, "Q19", "the chmod is not found")
+func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) { searchChmodsOfLinks(t, level.Current) }
+
+func TestAChmodOfALinkFromBeforeTheUpgradeHasItsPath(t *testing.T) {
+	knownbug.Open(t, "Q19", "a chmod is not found")
+	searchChmodsOfLinks(t, level.Previous)
+}
+
+func searchChmodsOfLinks(t *testing.T, at level.Level) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, root := t.Context(), fsop.User{}
-		cluster := must(simcluster.Up(ctx, simcluster.Options{Shards: 1}))
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Shards: 1, Level: at}))
 		defer cluster.Close()
 		c, operator := must(cluster.Client(ctx, "desk", "a")), cluster.Admin()
 		must(0, operator.ChangePolicy(ctx, config.PolicyChange{Audit: new(true)}))
@@ -81,12 +88,16 @@ func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) {
 		must(0, c.Rename(ctx, root, fsop.Rename{Dir: show, Name: "link", NewDir: ident.Root, NewName: "link"}))
 		must(0, c.Remove(ctx, root, fsop.Remove{Dir: ident.Root, Name: "link"}))
 		must(c.SetAttr(ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o600))}))
+		linked := must(c.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "draft", Mode: syscall.S_IFREG | 0o644})).Ino
+		must(c.Link(ctx, root, fsop.Link{Ino: linked, Dir: show, Name: "final"}))
+		must(0, c.Remove(ctx, root, fsop.Remove{Dir: ident.Root, Name: "draft"}))
+		must(c.SetAttr(ctx, root, fsop.SetAttr{Ino: linked, Mode: new(uint32(0o600))}))
 		must(0, operator.ShipEvents(ctx))
 		router := must(operator.Router(ctx))
 		defer router.Close()
 		namer := &survey.Namer{Shards: survey.Shards{Router: router, Client: operator.Client}, Patience: time.Minute}
-		if result := must(auditsearch.Search(ctx, cluster.Bucket, namer, auditsearch.Query{Path: "/reef", Ops: []event.Op{event.Chmod}})); len(result.Found) != 1 {
-			t.Errorf("the chmod is not found: %+v", result)
+		if result := must(auditsearch.Search(ctx, cluster.Bucket, namer, auditsearch.Query{Path: "/reef", Ops: []event.Op{event.Chmod}})); len(result.Found) != 2 {
+			t.Errorf("a chmod is not found: %+v", result)
 		}
 	})
 }

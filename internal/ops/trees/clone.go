@@ -24,6 +24,8 @@ type cloning struct {
 	snapshot ident.Epoch // It is that of the source, or zero.
 	clock    clock.Clock
 	walkedAt clock.Instant // It is when the catch-up began.
+	// givenPath is treejob.Spec.Path.
+	givenPath string
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
 	ledger
@@ -99,6 +101,9 @@ func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name
 	above, err := c.foldersAbove(ctx, source)
 	if err != nil {
 		return source.fail("clone", err)
+	}
+	if err := c.checkPath(ctx, source); err != nil {
+		return err
 	}
 	if err = c.copy(ctx, source, dir, name); len(c.met) == 0 {
 		return cmp.Or(err, c.checkUnmoved(ctx, source, above))

@@ -80,6 +80,9 @@ func (j order) follow(ctx context.Context, snapshot ident.Epoch) error {
 		return syscall.EROFS
 	}
 	spec := treejob.Spec{ID: ident.NewRandom().Uint64(), User: j.user, Target: j.target.ordered(), Source: j.source.ordered(), Snapshot: snapshot}
+	if level.GuardedJobs.Open(j.client.Level()) && len(j.source.path) <= longestPath {
+		spec.Path = j.source.path
+	}
 	for req := (treejob.Request{Spec: spec, WillConfirm: spec.IsRemoval()}); ; req.Follow = true {
 		status, err := j.client.AskJob(ctx, new(req))
 		if err != nil && ctx.Err() != nil {

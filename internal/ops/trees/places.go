@@ -147,7 +147,23 @@ func (c *cloning) foldersAbove(ctx context.Context, source place) (above []*fsop
 	return above, nil
 }
 
-// checkUnmoved fails if one of those has moved, which moves the source too.
+// checkPath fails if the caller's path no longer leads to the source. A run may begin long after its command.
+func (c *cloning) checkPath(ctx context.Context, source place) error {
+	if c.givenPath == "" || !c.checksPlaces() {
+		return nil
+	}
+	names, err := splitPath(c.givenPath)
+	if err != nil {
+		return err
+	}
+	now, err := c.find(ctx, c.source, "", names)
+	if unlessGone(err) == nil && now.Ino != source.Ino {
+		return errLeft(source.path)
+	}
+	return err
+}
+
+// checkUnmoved fails if a folder above the source has moved, which moves the source too.
 func (c *cloning) checkUnmoved(ctx context.Context, source place, above []*fsop.Attr) error {
 	return inParallel(ctx, above, func(ctx context.Context, was *fsop.Attr) error {
 		if _, moved, err := c.hasMoved(ctx, was); moved {

@@ -328,3 +328,30 @@ func TestARefusedCloneLeavesNothingWhateverItsModes(t *testing.T) {
 		s.wantRoot("[d copy/ d shot/]")
 	})
 }
+
+func TestACloneThatHasWaitedDoesNotFollowItsShowToAnotherName(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("cur/sh0/frames", 0o755), s.tree.MkdirAll("slow/held", 0o755))
+		held, moved := make(chan struct{}), make(chan struct{})
+		defer trees.BeforeCopying(func(path string) {
+			if strings.HasSuffix(path, "/held") {
+				held <- struct{}{}
+				<-moved
+			}
+		})()
+		var commands sync.WaitGroup
+		defer commands.Wait()
+		defer close(moved)
+		for i := range 8 {
+			commands.Go(func() { _ = s.job(root).Clone(s.ctx, "/slow", fmt.Sprint("/copy", i)) })
+			<-held
+		}
+		commands.Go(func() {
+			if err := s.job(root).Clone(s.ctx, "/cur/sh0", "/copy"); err == nil || !strings.Contains(err.Error(), "was moved") {
+				s.Errorf("the clone gives %v", err)
+			}
+		})
+		time.Sleep(time.Second)
+		s.must(s.tree.Rename("cur", "old"), s.tree.Remove("old/sh0/frames"))
+	})
+}

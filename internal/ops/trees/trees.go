@@ -106,7 +106,7 @@ func splitPath(path string) ([]string, error) {
 
 // find follows names from the root of a tree, which is at a path. Only the last may be absent, or a symbolic link.
 func (j *Job) find(ctx context.Context, tree fsclient.Bulk, root string, names []string) (place, error) {
-	at := place{path: root, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: j.client.Facts().Root, Type: syscall.S_IFDIR}}}
+	at := place{path: root, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: cmp.Or(j.project.Top(), j.client.Facts().Root), Type: syscall.S_IFDIR}}}
 	for _, name := range names {
 		if err := at.checkFolder(); err != nil {
 			return at, err

@@ -32,6 +32,8 @@ type Spec struct {
 	User           fsop.User
 	Target, Source Place
 	Snapshot       ident.Epoch // It has the Source, unless it is zero.
+	// Path led the caller from its root to the Source. It is empty before level.GuardedJobs.
+	Path string
 }
 
 // IsRemoval reports whether there is no Source.

@@ -314,8 +314,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ID)
 	o, err = z.User.MarshalMsg(o)
 	if err != nil {
@@ -353,6 +353,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Snapshot")
 		return
 	}
+	o = msgp.AppendString(o, z.Path)
 	return
 }
 
@@ -473,6 +474,14 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Path, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -487,7 +496,7 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.User.Msgsize() + 1 + z.Target.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Target.Name) + z.Target.Ino.Msgsize() + 1 + z.Source.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Source.Name) + z.Source.Ino.Msgsize() + z.Snapshot.Msgsize()
+	s = 1 + msgp.Uint64Size + z.User.Msgsize() + 1 + z.Target.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Target.Name) + z.Target.Ino.Msgsize() + 1 + z.Source.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Source.Name) + z.Source.Ino.Msgsize() + z.Snapshot.Msgsize() + msgp.StringPrefixSize + len(z.Path)
 	return
 }
 

@@ -67,7 +67,9 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 	}
 	mtime := node.Mtime
 	t.touchData(&node)
-	node.Size, node.Mtime = size, mtime
+	if node.Size, node.Mtime = size, mtime; node.Short {
+		node.ClonedShort = node.DataVersion
+	}
 	t.putInode(&node)
 	return fsop.Result{Attr: node.Attr, Offset: from.Size, Token: from.DataVersion}, nil
 }
@@ -137,6 +139,7 @@ func (t *Txn) bearClone(req *Request, source View, from *inode, whole bool) (ino
 	}
 	node, _, err := get[inode](t.Map, inodeKey(steps[0].Ino))
 	node.Atime, node.Mtime = from.Atime, from.Mtime
+	node.Short = (from.Short || req.Clone.Snapshot == 0 && t.hasLostWrites(from)) && level.ShortClones.Open(t.Level())
 	all, xattrsErr := source.Xattrs(&from.Attr)
 	if all = req.User.Copies(&from.Attr, &node.Attr, all); len(all) > 0 {
 		node.HasXattrs = true

@@ -58,7 +58,7 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 		return nil, err
 	}
 	moved.Links.Wrote, moved.Links.Joins = r.Wrote.Of(moved.Ino), joins
-	moved.Links.Hides = r.Only != 0 && strings.HasPrefix(r.NewName, fsop.PrivatePrefix)
+	moved.Links.Hides = r.Only != 0 && (strings.HasPrefix(r.NewName, fsop.PrivatePrefix) || p.req.For != nil && r.NoReplace && moved.Links.Wrote == 0)
 	steps := []Step{moved, to.becomes(from.entry)}
 	switch {
 	case r.Exchange:

@@ -225,6 +225,11 @@ func (t *Txn) MarkShort(wrote fsop.FileVersions) error {
 // RuleNoShortPublication covers the writer whose close returned just before the journals were lost, and the one that exited.
 var RuleNoShortPublication = rule.Declare("a rename or a link is refused if a salvage has given up its client's writes to the file")
 
+// hasLostWrites is also true of a file whose maker was still at work in the last record that a salvage has kept.
+func (v View) hasLostWrites(node *inode) bool {
+	return node.Short || node.Fixed&fsop.Unclosed != 0 && !node.IsImmutable() && node.DataVersion <= v.SalvagedAt
+}
+
 // checkFitToPublish fails with EIO if a step would give a name to a file that is short of a lost write, or put a
 // lost file in the place of another. The node has no number if the file is gone.
 func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
@@ -232,13 +237,12 @@ func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 	switch {
 	case t.promised || !RuleNoShortPublication.Kept():
 	case step.Hides && node.Ino != 0:
-	case step.Add >= 0 && node.Short:
+	case node.Queued != 0 && node.ClonedShort == node.DataVersion:
+	case step.Add >= 0 && t.hasLostWrites(node):
 		unfit = true
 	case t.SalvagedAt == 0:
 	case node.Ino == 0:
 		unfit = step.Publishes || step.Wrote != 0 && step.Wrote < t.SalvagedAt
-	case step.Add >= 0 && node.Fixed&fsop.Unclosed != 0 && !node.IsImmutable() && node.DataVersion <= t.SalvagedAt:
-		unfit = true // Its maker was still at work in the last record that the salvage has kept.
 	case step.Wrote != 0:
 		unfit, err = t.fallsShort(node, step.Wrote)
 	}

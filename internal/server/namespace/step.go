@@ -205,7 +205,8 @@ func (t *Txn) relink(ino ident.Ino, step *LinksStep) (fsop.Attr, error) {
 	if step.Publishes {
 		t.published = cmp.Or(t.published, node.DataVersion)
 	}
-	node.Named, node.Folder = t.pos, cmp.Or(step.Folder, node.Folder)
+	node.Named = t.pos
+	t.followFolder(&node, step)
 	t.touchLinks(&node, step)
 	t.followProjects(&node, step)
 	t.putInode(&node)

@@ -42,7 +42,7 @@ type inode struct {
 	Undone fsop.Time
 	// Queued is the place among the orphans of a file that has never had a name and can still get one, or zero.
 	Queued ident.Pos
-	// Folder is where a regular file was made or last moved to, or zero. It is only a hint at its name and its neighbours.
+	// Folder is where a file has a name, or zero. It is only a hint at its name and its neighbours.
 	Folder ident.Ino
 	// Named is the last record that added, moved or removed one of its names. It is zero before the first, and before format 3.
 	Named ident.Pos
@@ -84,6 +84,10 @@ type inode struct {
 	HeldAt fsop.Time
 	// Stakes has the projects in which a file has, or has had, only some of its names.
 	Stakes []stake
+	// OtherFolders is Folder for each of a file's other names, up to a bound.
+	OtherFolders []ident.Ino
+	// ClonedShort is the DataVersion with which a clone has taken Short over. That does not keep it from getting its first name.
+	ClonedShort ident.Pos
 }
 
 // stake has a file's names in one project, as far as the adoption has come. It stays once it is empty.

@@ -1384,8 +1384,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1490,6 +1490,19 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OtherFolders)))
+	for za0005 := range z.OtherFolders {
+		o, err = z.OtherFolders[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherFolders", za0005)
+			return
+		}
+	}
+	o, err = z.ClonedShort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClonedShort")
+		return
 	}
 	return
 }
@@ -1839,6 +1852,39 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherFolders")
+			return
+		}
+		if zb0008 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.OtherFolders) >= int(zb0008) {
+			z.OtherFolders = (z.OtherFolders)[:zb0008]
+		} else {
+			z.OtherFolders = make([]ident.Ino, zb0008)
+		}
+		for za0005 := range z.OtherFolders {
+			bts, err = z.OtherFolders[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OtherFolders", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ClonedShort.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClonedShort")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1868,6 +1914,11 @@ func (z *inode) Msgsize() (s int) {
 			s += z.Stakes[za0003].Names[za0004].Msgsize()
 		}
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.OtherFolders {
+		s += z.OtherFolders[za0005].Msgsize()
+	}
+	s += z.ClonedShort.Msgsize()
 	return
 }
 
