@@ -48,7 +48,7 @@ func TestAnEventNeverShowsANameThatItsFileHadLost(t *testing.T) {
 		elsewhere := create(work, "cache", syscall.S_IFREG)
 		link(elsewhere, pub, "cache")
 		remove(work, "cache")
-		chmod(elsewhere, survey.Unnamed(elsewhere))
+		chmod(elsewhere, "/pub/cache")
 
 		lent := create(pub, "texture", syscall.S_IFREG)
 		chmod(lent, "/pub/texture")
