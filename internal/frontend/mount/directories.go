@@ -190,9 +190,11 @@ func (fs *fileSystem) rename(r *request, dir *node) error {
 	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
 	expectAt(fs.client, from.slot(), source.node)
 	expectAt(fs.client, to.slot(), target.node)
-	defer fs.beginDeparture(source.node, dir, newDir)()
+	endDeparture := beginDeparture(fs, r, source.node, dir, newDir)
+	defer func() { endDeparture(err == nil) }()
 	if op.Exchange {
-		defer fs.beginDeparture(target.node, newDir, dir)()
+		endOther := beginDeparture(fs, r, target.node, newDir, dir)
+		defer func() { endOther(err == nil) }()
 	}
 	err = fs.changeNames(r, func() error {
 		victim := target

@@ -5,13 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
 // RuleAwaitFollowers is what makes getcwd show another mount's rename at once. Leaving it out stands for a mount of an earlier release.
@@ -72,56 +68,5 @@ func (m *moves) catchUp(n *node) {
 				return
 			}
 		}
-	}
-}
-
-// departure is this mount's own rename of a folder to another parent. Other mounts see the move once it is made, but this
-// kernel keeps the old ".." until the renamer has acted on the reply.
-type departure struct {
-	from           ident.Ino
-	answered, over chan struct{}
-}
-
-// beginDeparture comes before the rename of a node, which may be nil.
-func (ns *names) beginDeparture(n, from, to *node) (answered func()) {
-	if n == nil || !n.isDir || from.ino == to.ino {
-		return func() {}
-	}
-	d := &departure{from: from.ino, answered: make(chan struct{}), over: make(chan struct{})}
-	ns.mu.Lock()
-	defer ns.mu.Unlock()
-	n.leaving = d
-	return func() {
-		close(d.answered)
-		go func() {
-			ns.awaitDirLockUntil(from, time.After(followWait)) // its next holder may be waiting for the cluster
-			ns.mu.Lock()
-			defer ns.mu.Unlock()
-			if close(d.over); n.leaving == d {
-				n.leaving = nil
-			}
-		}()
-	}
-}
-
-// awaitDeparture holds up a caller that has found a departing folder under its new parent, and reports whether the kernel
-// has acted. The renamer has all its locks, so any caller may wait for the reply. Only one with no lock may wait longer.
-func (ns *names) awaitDeparture(r *request, n *node, parent ident.Ino) (over bool, _ error) {
-	ns.mu.RLock()
-	d := n.leaving
-	if ns.mu.RUnlock(); d == nil || d.from == parent {
-		return true, nil
-	} else if ns.isMover(r) {
-		return false, nil
-	}
-	until := d.answered
-	if call, err := r.Thread().AwaitCall(r.Context()); err == nil && (!call.MayLock() || stageOf(r) == thread.Walking) {
-		until, over = d.over, true
-	}
-	select {
-	case <-until:
-		return over, nil
-	case <-r.Context().Done():
-		return false, unix.EINTR
 	}
 }
