@@ -11,7 +11,8 @@ These came from the documents, from notes, and from testers, who were models.
 | A cut of 2 s lost unsaved writes | Fixed with [F2](bugs/F2-a-detour-outlasts-a-write-lease.md). The tester's script passes. |
 | `FS.Close` gave a waiting write EINTR | Reproduced, and fixed as [F18](bugs/F18-a-closed-client-gives-eintr.md). |
 | X21, X22, X68: a mapping can lose its `flock`, show zeros beside a truncation, or fail beside a reader from before a salvage | Not tried. The reference describes each, and none has a marked test. |
-| X6, X36 | Not tried. |
+| X6 | Not tried. |
+| [X36](bugs/X36-set-id-bits-differ.md) | Reproduced, and fixed for calls that the mount can see. |
 | X45 to X48, X60, X61, Y18 | They have [a page of their own](leads-mappings.md). |
 | With `--save-on-close`, a file's mtime can be later than that of a file which was made after its write returned | A tester saw it in 20 of 20 tries. The owner sets the time when it saves the write. It is settled once `close` has returned. |
 | A hung cache disk slows a mount after `shoal remount` under a small `--max-memory`; `fstat` once kept a link count of 1; `FS.Rename` with a small cache after a salvage | Not tried. |

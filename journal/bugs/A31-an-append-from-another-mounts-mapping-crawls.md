@@ -6,6 +6,10 @@
 
 **Cause.** A long append holds the write lease from piece to piece ([A2](A2-asynchronous-append-is-scrambled.md)). The fault for its next piece needs that lease recalled, and the mount gives it up only after 3 s of silence. The next piece takes it again. By reading, two workers that each append to the file that the other has mapped meet the same wait.
 
-**Fix.** None was built. A call that has once given way could go on without the lease, which would leave one wait of 3 s. Every later piece could then be interleaved with other appends.
+**Fix, for a call that the mount sees.** Once an append has lost the lease by its silence, its later pieces give the lease up after 50 ms of silence. So it waits for 3 s only once. That first wait is what keeps appends whole.
 
-**Test.** `mount.TestALongAppendFromAnotherMountsMappingOfItsFileIsPrompt` is expected to fail.
+**Cost.** Such an append could already be interleaved, and now can be at more places. This is reasoned.
+
+**Why the rest is open.** An unseen call's next piece is the same request as a new append, which must keep its 3 s.
+
+**Test.** `mount.TestALongAppendFromAnotherMountsMappingOfItsFileIsPrompt` was the marked test, and passes. `TestALongUnseenAppendFromAnotherMountsMappingOfItsFileIsPrompt` is expected to fail.

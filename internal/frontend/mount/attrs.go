@@ -396,6 +396,13 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 		}
 	}
 	user := setterOf(r, n, &op)
+	if op == (fsop.SetAttr{Ino: n.ino}) && user.KeepsSetID() && r.Thread().ChangesBytes(r.Context()) {
+		// The kernel follows its removal of capabilities with the request of chown(-1, -1), which would clear the set-id bits.
+		set = func(ctx context.Context, _ fsop.User, _ fsop.SetAttr) (fsop.Attr, error) {
+			attr, _, err := fs.statAttr(ctx, n.ino)
+			return attr, err
+		}
+	}
 	// Stores go first, or their write-back would undo the change.
 	afterStores := in.Valid&fuse.FATTR_SIZE == 0 && (op.Mtime != nil || op.Mode != nil)
 	// The kernel lets no page be written back during a truncate, and drops them all after it.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -73,6 +74,9 @@ func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func(
 		c.caller = r.Thread()
 	}
 	n.mu.Lock()
+	if c.locked {
+		n.ends.noteLock(r.Unique)
+	}
 	if !c.setsSize {
 		n.wroteAt = leaseClock.Now()
 	}
@@ -193,7 +197,11 @@ func (s *sizes) awaitLanding(ctx context.Context, n *node) error {
 	}
 	s.askForLock(n)
 	if !c.setsSize || c.under != nil {
-		n.awaitFor(ctx, landingLimit, func() bool { return n.landing != c || c.ran && c.op == fusedev.Write })
+		for range 10 {
+			if n.awaitFor(ctx, landingLimit/10, func() bool { return n.landing != c || c.ran && c.op == fusedev.Write }) || n.hidesLanding() {
+				break
+			}
+		}
 		return nil
 	}
 	for n.landing == c {
@@ -388,4 +396,12 @@ func (s *sizes) awaitLandingOrFill(ctx context.Context, n *node) error {
 		}
 		wasHeld = isHeld
 	}
+}
+
+// hidesLanding reports whether a fill may be holding up the only proof that an unseen write has landed, since the inode's lock may have
+// passed to a write that waits for its page. The fill lies wholly past the end, so to give up the wait pads nothing. It needs n.mu.
+func (n *node) hidesLanding() bool {
+	c := n.landing
+	return c != nil && c.op == fusedev.Write && c.caller == 0 && n.mayLandOldSize() && n.awaitsEnd() &&
+		!slices.ContainsFunc(n.fills, func(f *fill) bool { return f.from < min(f.to, n.size) })
 }

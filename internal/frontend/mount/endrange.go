@@ -81,6 +81,13 @@ func (e *endRange) isExact() bool {
 	return e.Sizes.least == e.Sizes.most && e.Raised == bounds{} && e.refused == piece{}
 }
 
+// noteLock comes before a change that has the inode's lock. It spares a lone writer the look for earlier writes.
+func (e *endRange) noteLock(unique uint64) {
+	if e.isExact() {
+		e.unrivalled = unique
+	}
+}
+
 // provesLock reports whether a write must have extended the file as its kernel saw it. Even an asynchronous one then keeps the
 // inode's lock until its reply (fuse_direct_IO in fs/fuse/file.c).
 func (e *endRange) provesLock(unique, end uint64) bool {

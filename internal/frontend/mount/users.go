@@ -110,14 +110,27 @@ func keepsSetID(r *request) (keeps, told bool) {
 }
 
 // writerOf is userOf for a write. It reads the caller's groups only where they decide whether a set-id bit stays.
-func writerOf(r *request, n *node) fsop.User {
+func writerOf(r *request, mode uint32) fsop.User {
 	user := userOf(r)
-	if n.lastAttr().Mode&unix.S_ISGID != 0 {
+	if mode&unix.S_ISGID != 0 {
 		if known, seen := r.Thread().User(r.Uid, r.Gid); seen && len(known.Groups) <= mostGroups {
 			user.Groups, user.Checked = known.Groups, false
 		}
 	}
 	return user
+}
+
+// dropLateSetGID follows a write. Another mount may have set the bit since this one saw the mode, and the writer was then sent without its groups.
+func (h *handle) dropLateSetGID(r *request, sent *fsop.User, attr fsop.Attr) fsop.Attr {
+	if attr.Mode&unix.S_ISGID == 0 || !sent.Checked || sent.KeepsSetID() {
+		return attr
+	}
+	if user := writerOf(r, attr.Mode); !user.MaySetGID(&attr) {
+		if touched, err := h.touch(r.Context(), user, fsop.SetAttr{}); err == nil { // The write has been made in any case.
+			return touched
+		}
+	}
+	return attr
 }
 
 // ownerOf is userOf for a change that the kernel allows only to a capable caller, or to one whom mayOwn takes for an owner.

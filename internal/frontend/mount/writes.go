@@ -35,6 +35,8 @@ type wholeCall struct {
 	writeCall
 	next   uint64 // the offset of its next piece
 	failed bool   // its last piece did
+	// stalled is set once it has lost the lease by its silence. It then keeps nobody waiting for as long again.
+	stalled bool
 
 	lease    *fsclient.WriteLease
 	written  uint64
@@ -98,9 +100,8 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		c.caller = r.Thread()
 	}
 	n.mu.Lock()
-	c.locked = w.waits || n.ends.provesLock(r.Unique, end)
-	if c.locked && n.ends.isExact() { // so a lone writer is spared the look for earlier writes
-		n.ends.unrivalled = r.Unique
+	if c.locked = w.waits || n.ends.provesLock(r.Unique, end); c.locked {
+		n.ends.noteLock(r.Unique)
 	}
 	if n.appended = n.appended || w.appends; w.appends || w.onlyAtEnd {
 		c.nextPiece = end
@@ -122,22 +123,24 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 			return fsop.Attr{}, err
 		}
 		var written fsclient.Written
+		user := writerOf(r, n.lastAttr().Mode)
 		switch {
 		case n.wasTaken(r):
 			r.NoteMade()
 			inode, _, err := fs.client.Stat(r.Context(), n.ino)
 			return inode.Attr, err
 		case w.appends:
-			written, err = h.Append(r.Context(), writerOf(r, n), data)
+			written, err = h.Append(r.Context(), user, data)
 		case w.onlyAtEnd:
-			written, err = h.WriteAtEnd(r.Context(), writerOf(r, n), data, in.Offset)
+			written, err = h.WriteAtEnd(r.Context(), user, data, in.Offset)
 		default:
-			written, err = h.Write(r.Context(), writerOf(r, n), data, in.Offset)
+			written, err = h.Write(r.Context(), user, data, in.Offset)
 		}
-		if err == nil {
-			r.NoteMade()
+		if err != nil {
+			return written.Attr, err
 		}
-		return written.Attr, err
+		r.NoteMade()
+		return h.dropLateSetGID(r, &user, written.Attr), nil
 	})
 	if ahead != nil && err == nil {
 		n.mu.Lock()
@@ -249,7 +252,9 @@ func (fs *fileSystem) holdThroughCall(r *request, n *node) (*wholeCall, error) {
 			return nil, err
 		}
 		if fs.takeWriteLease(n, lease); n.writeLease == lease && n.ending == 0 && n.call == nil {
-			fs.beginCall(n, &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease})
+			last := n.lastCall
+			stalled := last != nil && last.stalled && last.appends && last.left > 0 && last.caller == r.Thread() && r.Op() == fusedev.Write
+			fs.beginCall(n, &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease, stalled: stalled})
 		}
 	}
 	return n.call, nil
@@ -289,6 +294,7 @@ func (n *node) awaitSilence(fs *fileSystem, call *wholeCall, while time.Duration
 	for n.call == call && fs.ctx.Err() == nil {
 		replies := n.replies
 		if !n.awaitFor(fs.ctx, while, func() bool { return n.call != call }) && n.changing == 0 && n.replies == replies {
+			call.stalled = true
 			n.endCall()
 		}
 	}
@@ -298,7 +304,11 @@ func (n *node) awaitSilence(fs *fileSystem, call *wholeCall, while time.Duration
 func (fs *fileSystem) awaitCall(n *node, lease *fsclient.WriteLease) {
 	// A call that sends nothing for so long may be waiting for a page of a file that the other mount holds in the same way.
 	for n.call != nil && n.writeLease == lease && lease.Until() != 0 && fs.ctx.Err() == nil {
-		n.awaitSilence(fs, n.call, clock.LeaseTerm)
+		while := clock.LeaseTerm
+		if n.call.stalled {
+			while = fillGrace
+		}
+		n.awaitSilence(fs, n.call, while)
 	}
 }
 

@@ -115,6 +115,12 @@ func (id ID) TruncatesTo(ctx context.Context, device, ino, size uint64) bool {
 	return ok
 }
 
+// ChangesBytes reports whether a thread that waits for a reply is known to be in fallocate or copy_file_range.
+func (id ID) ChangesBytes(ctx context.Context) bool {
+	call, err := id.AwaitCall(ctx)
+	return err == nil && !call.narrow && (call.number == unix.SYS_FALLOCATE || call.number == unix.SYS_COPY_FILE_RANGE)
+}
+
 // SpliceTarget returns a transfer with just the descriptor that is written to, if a thread's call is known to copy between two.
 func (id ID) SpliceTarget(c Call) (_ Transfer, splices bool) {
 	if c.number == unix.SYS_SENDFILE {
