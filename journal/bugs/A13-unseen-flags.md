@@ -4,6 +4,7 @@
 
 **Now.** `RWF_APPEND` is fixed by [a conditional write](../old-ends.md), and the reading of rings is gone. What is left is `RWF_NOAPPEND` at the file's end beside another mount's growth, which appends: its request is that of `O_APPEND`, which must not fail.
 `TestAnUnseenWriteThatDeclinesToAppendStaysAtTheOldEnd` is expected to fail. [Writes through the backing file](A15-offset-after-a-racing-append.md#a-third-design-tried-on-a-bare-server) had the right offset under either flag on a bare server, but lose `F_SETFL`.
+[Built into the mount](A15-offset-after-a-racing-append.md#the-third-design-built-into-the-mount), they misplaced plain writes and still lost this race, so they were not kept.
 The rest of this page is the history up to 0.3.0.
 
 **How it showed.** Of 400 records that two mounts appended by flag through io_uring, 224 were left.

@@ -34,4 +34,15 @@ So the kernel does allow a right offset, from Linux 6.9 and as root. The same ru
 - A write from a bad address sent its notice and no WRITE. Nothing would end a write lease that was taken at the notice.
 
 The second is the worst. The mount would have to write wherever the request says, which is right only while the write lease lasts. If a failover ends it between the notice and the write, an unseen append can only
-overwrite another worker's record, or fail. Today its bytes are always in the right place. It was not built into the mount, where it also needs every kind of write, and its replay, on the hidden connection.
+overwrite another worker's record, or fail. Today its bytes are always in the right place.
+
+## The third design, built into the mount
+
+A fixer, a model, built it for opens with `O_WRONLY` and `O_APPEND`, on Linux 7.3. The notice took the write lease until the inode's lock had passed on, noted the user, and made the backing file's size exact. The hidden connection then wrote at the request's offset, or appended if the lease had ended.
+
+- The marked test passed, and `RWF_NOAPPEND` with no rival wrote in place.
+- After `F_SETFL` had cleared `O_APPEND`, a `pwrite` of "O" at offset 0 of "oNd" left "oNdO". That took no rival and no fault. The kernel replaces the offset by the backing file's flags before it asks, so for an unseen call the mount cannot mend it.
+- A13's race still left "oldnewOWN", since the lease ended while the write was held up.
+- Two mounts that appended in loops stalled, and the runs were given up after up to 94 s. The cause was not found, and may lie in the trial's own code.
+
+Bytes in the wrong place are worse than a wrong offset, so it was not kept. It also could not serve `O_RDWR`, whose reads would go through the backing file too.

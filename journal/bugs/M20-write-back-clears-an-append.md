@@ -31,3 +31,5 @@ At first only whole pages were refused. The new test then failed in 26 runs of 3
 **Cost.** A fault can wait for a late `chmod`, `futimens` or `link` on its mount. One that is refused first holds the truncation up for about 1.5 s.
 
 **By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.
+
+**One mapper at a time** would end what remains, and was not built. It would refuse every other worker's change while a file is mapped for stores, so a rare error would become a certain one, and two workers could no longer share SQLite's WAL or LMDB.

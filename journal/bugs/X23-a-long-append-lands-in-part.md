@@ -9,3 +9,6 @@
 **Why it is open.** To take the pieces back would hide bytes that readers on the same client may have seen. A local disk that runs out of room gives a short write too.
 
 **Test.** `fsclient.TestALongAppendThatMeetsAQuotaLandsWholeOrNotAtAll`, marked as expected to fail.
+
+**A second look,** by a fixer, a model, built nothing. To check the quota first would not help, since another file can take the room between two pieces, and a kill or a cut would stay.
+Only a commit of several pieces at once would do, and the journal has no such change.

@@ -9,3 +9,5 @@
 **Why it is open.** Either guess can overwrite or misplace bytes. [The design](../old-ends.md) has the trials.
 
 **Test.** `mount.TestAnUnseenAppendThatIsOvertakenSucceeds`, marked as expected to fail.
+
+**The backing file** would tell the two apart, but [misplaced plain writes](A15-offset-after-a-racing-append.md#the-third-design-built-into-the-mount) when it was built for appends. Without it the requests are equal (`fuse_write_flags` in `fs/fuse/file.c`).
