@@ -34,6 +34,13 @@ func withSamba(t *testing.T) (folder, *smbConn) {
 	return worker, clients[0]
 }
 
+// withGateway returns a worker, and a gateway to which any number of clients can connect.
+func withGateway(t *testing.T) (folder, smbclient) {
+	need(t, "smbd", "smbpasswd", "smbclient")
+	mounts := devtest.Start(t, devcluster.Options{Mounts: 2}).Mounts()
+	return folder(mounts[0]), newMachine(t, strings.NewReplacer()).startSamba(mounts[1])
+}
+
 // beside repeats a check until a worker has taken so many steps.
 func beside(t *testing.T, steps int, step func(int) error, check func() error) {
 	t.Helper()
@@ -332,10 +339,8 @@ func touchUnderViewer(t *testing.T, worker folder, viewer *smbConn) time.Time {
 }
 
 func TestSambaListsTheNewTimeOfAnOpenFile(t *testing.T) {
-	need(t, "smbd", "smbpasswd", "smbclient")
-	mounts, m := devtest.Start(t, devcluster.Options{Mounts: 2}).Mounts(), newMachine(t, strings.NewReplacer())
-	lister := m.startSamba(mounts[1])
-	touchUnderViewer(t, folder(mounts[0]), m.connectSMB())
+	worker, lister := withGateway(t)
+	touchUnderViewer(t, worker, lister.on.connectSMB())
 	if listing, err := lister.do("", "ls skin"); !strings.Contains(listing, " 2011\n") {
 		t.Errorf("the listing is %q: %v", listing, err)
 	}
@@ -362,79 +367,15 @@ func TestAnExclusiveLockOnAReadOnlyHandleBindsAWorker(t *testing.T) {
 	}
 }
 
-func TestSambaSparesTheTargetOfALinkThatItsClientChanges(t *testing.T) {
-	worker, artist := withSamba(t)
-	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), os.Mkdir(worker.path("empty"), 0o755), worker.writeForked("pub/v3"), worker.writeForked("pub/latest")))
-	must(t, errors.Join(os.Symlink("pub/v3", worker.path("step")), os.Symlink("pub", worker.path("way"))))
-	for _, target := range []string{"pub/v3", "step", "way/v3", "empty", "pub/missing"} {
-		for how, change := range map[string]func(smbFile) error{
-			"removal": smbFile.remove,
-			"rename":  func(f smbFile) error { return errors.Join(f.rename("final", false), f.close()) },
-		} {
-			for _, options := range []uint32{0, smbNoFollow} {
-				must(t, errors.Join(os.RemoveAll(worker.path("latest")), os.RemoveAll(worker.path("final")), os.Symlink(target, worker.path("latest"))))
-				f, err := artist.create("latest", smbDelete, smbExisting, options)
-				if err == nil {
-					// Samba 4.25 removes no link without a target, on any file system.
-					if err = change(f); options == smbNoFollow && err != nil && target != "pub/missing" {
-						t.Errorf("the %s of a link to %s gave %v", how, target, err)
-					}
-				}
-				if listed, _ := worker.lists("latest"); listed != (err != nil) {
-					t.Errorf("the %s of a link to %s with the options %#x gave %v, and its being listed is %v", how, target, options, err, listed)
-				}
-				must(t, errors.Join(worker.holdsForked("pub/v3"), unix.Access(worker.path("empty"), 0)))
-			}
-		}
-		must(t, errors.Join(os.RemoveAll(worker.path("latest")), os.Symlink(target, worker.path("latest")), worker.writeForked("draft")))
-		draft := artist.open("draft", smbAll)
-		if err := draft.rename("latest", true); err == nil {
-			must(t, worker.holds("latest", "draft"))
-		} else {
-			must(t, worker.holdsForked("draft"))
-		}
-		must(t, errors.Join(draft.close(), worker.holdsForked("pub/v3"), worker.holdsForked("pub/latest"), os.RemoveAll(worker.path("._latest"))))
+func TestAFolderWithResourceForksCanBeRemovedThroughSamba(t *testing.T) {
+	knownbug.Open(t, "H27", "NT_STATUS_OBJECT_NAME_NOT_FOUND")
+	worker, gateway := withGateway(t)
+	must(t, os.Mkdir(worker.path("shot"), 0o755))
+	for i := range 40 { // Some file is then listed on each side of its fork.
+		must(t, worker.writeForked(fmt.Sprint("shot/", i)))
 	}
-
-	direct := artist.open("pub/v3", smbAll)
-	must(t, errors.Join(artist.follow("step", smbRead).close(), direct.rename("pub/v4", false), direct.close(), artist.remove("way/v4"), artist.remove("empty")))
-}
-
-func TestSambasPathsAreRememberedThroughACrashOfItsMount(t *testing.T) {
-	need(t, "smbd", "smbpasswd")
-	cluster, m := devtest.Start(t, devcluster.Options{Mounts: 2}), newMachine(t, strings.NewReplacer())
-	m.startSamba(cluster.Mounts()[1])
-	worker, artist := folder(cluster.Mounts()[0]), m.connectSMB()
-	must(t, errors.Join(worker.write("v1", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
-	latest := artist.follow("latest", smbAll)
-	must(t, cluster.Fault(t.Context(), devcluster.Crash, "mount-1"))
-	must(t, errors.Join(os.Symlink("v2", worker.path("next")), worker.rename("next", "latest")))
-	t.Log("the removal gave", latest.remove())
-	must(t, errors.Join(worker.holds("v1", "old"), worker.holds("latest", "new")))
-}
-
-func TestALinkThatSambaMakesIsOneForWorkers(t *testing.T) {
-	const ioctl, setReparsePoint, symbolicLink = 11, 0x900a4, uint32(0xa000000c)
-	worker, artist := withSamba(t)
-	f, err := artist.create("latest", smbAll, smbNew, smbNoFollow)
-	must(t, errors.Join(err, worker.write("v1", "texture")))
-	link := pack(little, symbolicLink, []uint16{20, 0, 0, 4, 4, 4, 1, 0}, wide("v1v1"))
-	if _, err := f.call(ioctl, []uint32{57, setReparsePoint}, f.id, []uint32{smbHeader + 56, uint32(len(link)), 0, 0, 0, 0, 1, 0}, link); err == nil {
-		must(t, worker.holds("latest", "texture"))
+	said, err := gateway.do("", "deltree shot")
+	if listed, _ := worker.lists("shot"); listed || err != nil || said != "" {
+		t.Errorf("the removal said %q and gave %v, and the folder's being listed is %v", said, err, listed)
 	}
-}
-
-func TestSambaSparesALinksTargetThatIsAlsoOpenByItsName(t *testing.T) {
-	if !isAtLeast(t, 4, 22, "smbd", "--version") {
-		t.Skip("this Samba keeps a link's own path")
-	}
-	knownbug.Open(t, "H29", errLost.Error())
-	need(t, "smbpasswd")
-	mount, m := devtest.Start(t, devcluster.Options{Mounts: 1}).Mounts()[0], newMachine(t, strings.NewReplacer())
-	m.startSamba(mount)
-	worker := folder(mount)
-	must(t, errors.Join(worker.write("v3", "texture"), os.Symlink("v3", worker.path("latest"))))
-	viewer := m.connectSMB().open("v3", smbRead)
-	t.Log("the removal and the last close gave", m.connectSMB().follow("latest", smbDelete).remove(), viewer.close())
-	must(t, worker.holds("v3", "texture"))
 }

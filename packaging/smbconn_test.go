@@ -55,12 +55,15 @@ func (s smbStatus) Error() string { return fmt.Sprintf("SMB's status %#x", uint3
 const (
 	smbPending       smbStatus = 0x103
 	smbGoOn          smbStatus = 0xc0000016
+	smbDenied        smbStatus = 0xc0000022
 	smbNameCollision smbStatus = 0xc0000035
 
 	smbRead, smbAll, smbDelete         uint32 = 0x120089, 0x13019f, 0x10080
 	smbShared, smbExclusive, smbUnlock uint32 = 0x11, 0x12, 4
 
 	smbExisting, smbNew, smbNoFollow uint32 = 1, 2, 0x200000
+
+	smbWhateverIsAllowed uint32 = 0x2000000
 
 	smbHeader = 64
 )
@@ -147,6 +150,17 @@ func (f smbFile) remove() error {
 	const disposition = 13
 	must(f.t, f.set(disposition, []byte{1}))
 	return f.close()
+}
+
+func (f smbFile) writeAt(data string, offset int) error {
+	_, err := f.call(9, []uint16{49, smbHeader + 48}, uint32(len(data)), uint64(offset), f.id, [16]byte{}, []byte(data))
+	return err
+}
+
+// listStreams ignores the answer.
+func (f smbFile) listStreams() error {
+	_, err := f.call(16, uint16(41), []byte{1, 22}, uint32(4096), [16]byte{}, f.id, byte(0))
+	return err
 }
 
 func (f smbFile) close() error {

@@ -111,7 +111,7 @@ func (c *sambaCall) meantAt(at place) (meantFile, error) {
 	}
 	meant := meantFile{at.dir.ino, true, unix.ENOENT} // No folder has a name in itself.
 	switch {
-	case c.isMisledTo(found.Ino):
+	case c.mayMeanLinkTo(found.Ino):
 		meant.answer = unix.EACCES
 	case slices.Contains(open, found.Ino), open == nil && found.Type == unix.S_IFLNK:
 		if open == nil { // Before 4.22, Samba opens only what a link leads to.
@@ -204,9 +204,10 @@ func (ns *names) checkMeantStream(r *request, n *node, xattr string) error {
 		return nil
 	}
 	reopensLink := func(r routeRecord) bool {
-		return r.Ino == n.ino && r.Link != 0 && len(descriptorsOf(c.open, r.Ino))+len(descriptorsOf(c.open, r.Link)) > 1
+		return r.Ino == n.ino && (r.Link != 0 || r.Marks&openedThroughLink != 0) && len(descriptorsOf(c.open, r.Ino))+len(descriptorsOf(c.open, r.Link)) > 1
 	}
-	if c.sharesPath(n.ino) || slices.ContainsFunc(c.routes, reopensLink) {
+	isMeant := c.hasMark(n.ino, openedThroughLink) && c.hasMark(n.ino, openedToRemove)
+	if c.sharesPath(n.ino) || !isMeant && slices.ContainsFunc(c.routes, reopensLink) {
 		return unix.EBUSY
 	}
 	return nil

@@ -46,6 +46,7 @@ type routeRecord struct {
 	// Misled says that Samba has put the file's own path in the place of the link's. The releases that do so keep the link open
 	// until they have opened the file (filename_convert_dirfsp_rel).
 	Misled bool
+	Marks  openMarks
 }
 
 // named returns the inode that had the path.
@@ -54,6 +55,11 @@ func (r routeRecord) named() ident.Ino {
 		return r.Link
 	}
 	return r.Ino
+}
+
+func (r routeRecord) unmarked() routeRecord {
+	r.Marks = 0
+	return r
 }
 
 // route is one way by which a process has come to a file.
@@ -87,6 +93,8 @@ type routes struct {
 	to    map[ident.Ino][]*route
 	inUse int // how many files were left by the last pruning
 	links []seenLink
+
+	opening map[ident.Ino]sambaOpen
 }
 
 // noteRoute comes before a reply that gives the caller an inode at a place.
@@ -118,13 +126,16 @@ func (ns *names) noteRoute(r *request, t *trail, at place, inode *fsop.Inode) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.take(ns.state.ledger, direct, open)
+	var misled bool
 	for _, l := range rs.links {
 		if !isLink && l.mayLeadTo(at.name, inode.IsDir()) {
 			// The link may have been replaced after Samba opened it, and before Samba read it.
 			held := slices.ContainsFunc(rs.links, func(o seenLink) bool { return o.path == l.path && descriptorsOf(open(), o.ino) != nil })
-			rs.take(ns.state.ledger, routeRecord{t.caller, inode.Ino, l.path, l.ino, held}, open)
+			rs.take(ns.state.ledger, routeRecord{t.caller, inode.Ino, l.path, l.ino, held, 0}, open)
+			misled = misled || held
 		}
 	}
+	rs.beginOpen(inode.Ino, misled, open)
 }
 
 func (rs *routes) sawLink(ino ident.Ino, at pathHash, target string) {
@@ -166,7 +177,7 @@ func (rs *routes) take(l *ledger.Ledger, taken routeRecord, open func() []thread
 		older = descriptorsOf(open(), taken.Ino)
 	}
 	for _, known := range rs.to[taken.Ino] {
-		if known.routeRecord == taken {
+		if known.unmarked() == taken {
 			known.older = slices.DeleteFunc(known.older, func(number int) bool { return !slices.Contains(older, number) })
 			return
 		}
@@ -192,6 +203,9 @@ func (rs *routes) prune(ino ident.Ino, open []thread.OpenFile) {
 		} else {
 			r.record.Delete()
 		}
+	}
+	if rs.to[ino] == nil {
+		delete(rs.opening, ino)
 	}
 }
 

@@ -1,0 +1,171 @@
+package packaging_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+// forgetsLinks reports whether this Samba puts a target's path in the place of its link's.
+func forgetsLinks(t *testing.T) bool { return isAtLeast(t, 4, 22, "smbd", "--version") }
+
+func (f folder) lacks(name string) error {
+	if _, err := os.Lstat(f.path(name)); !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(errors.New(name+" is not gone"), err)
+	}
+	return nil
+}
+
+func TestSambaSparesTheTargetOfALinkThatItsClientChanges(t *testing.T) {
+	worker, artist := withSamba(t)
+	isRefused := forgetsLinks(t)
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), os.Mkdir(worker.path("empty"), 0o755), worker.writeForked("pub/v3"), worker.writeForked("pub/latest")))
+	must(t, errors.Join(os.Symlink("pub/v3", worker.path("step")), os.Symlink("pub", worker.path("way"))))
+	for _, target := range []string{"pub/v3", "step", "way/v3", "empty", "pub/missing"} {
+		for how, change := range map[string]func(smbFile) error{
+			"removal": smbFile.remove,
+			"rename":  func(f smbFile) error { return errors.Join(f.rename("final", false), f.close()) },
+		} {
+			for _, options := range []uint32{0, smbNoFollow} {
+				must(t, errors.Join(os.RemoveAll(worker.path("latest")), os.RemoveAll(worker.path("final")), os.Symlink(target, worker.path("latest"))))
+				f, err := artist.create("latest", smbDelete, smbExisting, options)
+				if err == nil {
+					err = change(f)
+				}
+				var want error
+				if options != smbNoFollow && isRefused {
+					want = smbDenied
+				}
+				// Samba removes no link without a target, on any file system.
+				if !errors.Is(err, want) && target != "pub/missing" {
+					t.Errorf("the %s of a link to %s with the options %#x gave %v, want %v", how, target, options, err, want)
+				}
+				if listed, _ := worker.lists("latest"); listed != (err != nil) {
+					t.Errorf("the %s of a link to %s with the options %#x gave %v, and its being listed is %v", how, target, options, err, listed)
+				}
+				must(t, errors.Join(worker.holdsForked("pub/v3"), unix.Access(worker.path("empty"), 0)))
+			}
+		}
+		must(t, errors.Join(os.RemoveAll(worker.path("latest")), os.Symlink(target, worker.path("latest")), worker.writeForked("draft")))
+		draft := artist.open("draft", smbAll)
+		if err := draft.rename("latest", true); err == nil {
+			must(t, worker.holds("latest", "draft"))
+		} else {
+			must(t, worker.holdsForked("draft"))
+		}
+		must(t, errors.Join(draft.close(), worker.holdsForked("pub/v3"), worker.holdsForked("pub/latest"), os.RemoveAll(worker.path("._latest"))))
+	}
+
+	direct := artist.open("pub/v3", smbAll)
+	must(t, errors.Join(artist.follow("step", smbRead).close(), direct.rename("pub/v4", false), direct.close(), artist.remove("way/v4"), artist.remove("empty")))
+}
+
+func TestSambasPathsAreRememberedThroughACrashOfItsMount(t *testing.T) {
+	need(t, "smbd", "smbpasswd")
+	cluster, m := devtest.Start(t, devcluster.Options{Mounts: 2}), newMachine(t, strings.NewReplacer())
+	m.startSamba(cluster.Mounts()[1])
+	worker, artist := folder(cluster.Mounts()[0]), m.connectSMB()
+	must(t, errors.Join(worker.write("v1", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
+	latest := artist.follow("latest", smbWhateverIsAllowed)
+	must(t, cluster.Fault(t.Context(), devcluster.Crash, "mount-1"))
+	must(t, errors.Join(os.Symlink("v2", worker.path("next")), worker.rename("next", "latest")))
+	t.Log("the removal gave", latest.remove())
+	must(t, errors.Join(worker.holds("v1", "old"), worker.holds("latest", "new")))
+}
+
+func TestALinkThatSambaMakesIsOneForWorkers(t *testing.T) {
+	const ioctl, setReparsePoint, symbolicLink = 11, 0x900a4, uint32(0xa000000c)
+	worker, artist := withSamba(t)
+	f, err := artist.create("latest", smbAll, smbNew, smbNoFollow)
+	must(t, errors.Join(err, worker.write("v1", "texture")))
+	link := pack(little, symbolicLink, []uint16{20, 0, 0, 4, 4, 4, 1, 0}, wide("v1v1"))
+	if _, err := f.call(ioctl, []uint32{57, setReparsePoint}, f.id, []uint32{smbHeader + 56, uint32(len(link)), 0, 0, 0, 0, 1, 0}, link); err == nil {
+		must(t, worker.holds("latest", "texture"))
+	}
+}
+
+func TestSambaRemovesALinkAndNotItsTarget(t *testing.T) {
+	worker, gateway := withGateway(t)
+	must(t, worker.writeForked("v3"))
+	for _, link := range []string{"alone", "viewed"} {
+		must(t, os.Symlink("v3", worker.path(link)))
+		finish := func() error { return nil }
+		if link == "viewed" {
+			finish = gateway.on.connectSMB().open("v3", smbRead).close
+		}
+		said, err := gateway.do("", "del "+link)
+		must(t, errors.Join(err, finish(), worker.holdsForked("v3")))
+		if !forgetsLinks(t) {
+			must(t, worker.lacks(link))
+		} else if must(t, worker.holds(link, "v3")); !strings.Contains(said, "ACCESS_DENIED") {
+			t.Errorf("the link stays, and its removal said %q", said)
+		}
+	}
+}
+
+func TestSambaSparesALinksTargetThatIsAlsoOpenByItsName(t *testing.T) {
+	worker, gateway := withGateway(t)
+	artist, other := gateway.on.connectSMB(), gateway.on.connectSMB()
+	must(t, errors.Join(worker.writeForked("v3"), os.Symlink("v3", worker.path("early")), os.Symlink("v3", worker.path("late"))))
+	must(t, other.open("v3", smbAll).close())
+	early, viewer := artist.follow("early", smbWhateverIsAllowed), other.open("v3", smbRead)
+	t.Log("the removal and the last close gave", early.remove(), viewer.close())
+	must(t, worker.holdsForked("v3"))
+	viewer = other.open("v3", smbRead)
+	t.Log("the removal and the last close gave", artist.follow("late", smbWhateverIsAllowed).remove(), viewer.close())
+	must(t, worker.holdsForked("v3"))
+	must(t, errors.Join(other.open("v3", smbWhateverIsAllowed).remove(), worker.lacks("v3")))
+}
+
+func TestSambaRenamesAndRemovesAFileThatIsViewedThroughALink(t *testing.T) {
+	worker, gateway := withGateway(t)
+	artist := gateway.on.connectSMB()
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), os.Symlink("pub/v3", worker.path("latest"))))
+	for _, viewer := range []*smbConn{gateway.on.connectSMB(), artist} {
+		must(t, worker.writeForked("pub/v3"))
+		view := viewer.follow("latest", smbRead)
+		must(t, errors.Join(artist.remove("pub/v3"), view.close(), worker.lacks("pub/v3"), worker.lacks("pub/._v3")))
+
+		must(t, worker.writeForked("pub/v3"))
+		f, view := artist.open("pub/v3", smbDelete), viewer.follow("latest", smbRead)
+		must(t, errors.Join(f.rename("pub/v4", false), f.remove(), view.close(), worker.lacks("pub/v3"), worker.lacks("pub/v4")))
+	}
+}
+
+func TestSambaStillListsReadsAndWritesThroughALink(t *testing.T) {
+	worker, gateway := withGateway(t)
+	artist := gateway.on.connectSMB()
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.writeForked("pub/v3")))
+	must(t, errors.Join(os.Symlink("pub/v3", worker.path("latest")), os.Symlink("pub", worker.path("way"))))
+	for _, link := range []string{"latest", "way", "latest", "way", "latest", "way"} {
+		f := artist.follow(link, smbRead)
+		must(t, errors.Join(artist.follow("way/v3", smbRead).close(), f.listStreams()))
+		for _, missing := range []string{":Zone.Identifier", ":AFP_AfpInfo", ":AFP_Resource"} {
+			if _, err := artist.create("latest"+missing, smbRead, smbExisting, 0); errors.Is(err, smbDenied) {
+				t.Error(err)
+			}
+		}
+		if listed, err := gateway.lists(link); !listed {
+			t.Errorf("%s is not listed: %v", link, err)
+		}
+	}
+	must(t, errors.Join(artist.follow("latest", smbAll&^smbDelete).writeAt("new", 0), worker.holds("pub/v3", "new/v3")))
+}
+
+func TestSambaSparesALinksTargetThatAnotherClientMayRemove(t *testing.T) {
+	if forgetsLinks(t) {
+		knownbug.Open(t, "H29", errLost.Error())
+	}
+	worker, gateway := withGateway(t)
+	must(t, errors.Join(worker.write("v3", "texture"), os.Symlink("v3", worker.path("latest"))))
+	editor := gateway.on.connectSMB().open("v3", smbAll)
+	t.Log("the removal and the last close gave", gateway.on.connectSMB().follow("latest", smbWhateverIsAllowed).remove(), editor.close())
+	must(t, worker.holds("v3", "texture"))
+}
