@@ -16,6 +16,8 @@ type Quirks struct {
 	BeforeClose func()
 	// CutShort is the name of the folders whose files cannot be seen. Their listings fail after the subfolders.
 	CutShort string
+	// Recovered, unless nil, says whether such a listing is whole after all.
+	Recovered func() bool
 	// Untyped listings give no types, and Renumbered ones other numbers than stat does.
 	Untyped, Renumbered bool
 }
@@ -38,7 +40,7 @@ func (q quirky) list(ctx context.Context, dir *node) ([]*node, error) {
 		return nil, err
 	}
 	all, err := q.side.list(ctx, dir)
-	if q.CutShort != "" && dir.name == q.CutShort {
+	if q.CutShort != "" && dir.name == q.CutShort && (q.Recovered == nil || !q.Recovered()) {
 		return slices.DeleteFunc(all, func(n *node) bool { return !n.IsDir() }), syscall.EIO
 	}
 	for _, n := range all {

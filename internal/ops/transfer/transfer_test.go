@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -182,12 +183,14 @@ func TestFilesThatChangeOrVanishAreNamedAndStopNothingElse(t *testing.T) {
 }
 
 func TestNothingIsDeletedBelowAFolderThatWasNotWhollyListed(t *testing.T) {
-	left := func(failing ...string) string {
+	const always, once = false, true
+	left := func(recovers bool, failing ...string) string {
 		s := studio{T: t, dir: t.TempDir()}
 		s.must(os.Mkdir(s.local("old"), 0o755))
 		s.sh("mkdir -p cut/below whole; touch cut/unseen; cp -a . ../out; touch cut/below/new; cd ../out; touch cut/below/extra whole/extra whole/kept.tmp")
 		o := newOutcome(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}})
-		o.GiveSource(transfer.Quirks{CutShort: "cut"})
+		var hasFailed atomic.Bool
+		o.GiveSource(transfer.Quirks{CutShort: "cut", Recovered: func() bool { return hasFailed.Swap(true) && recovers }})
 		s.wantFailures(o, o.CopyLocally(t.Context(), s.local("old"), s.local("out")), failing)
 		if err := newOutcome(o.Options).CopyLocally(t.Context(), t.TempDir(), s.local("out")); err == nil {
 			t.Error("an empty source may delete everything")
@@ -195,12 +198,19 @@ func TestNothingIsDeletedBelowAFolderThatWasNotWhollyListed(t *testing.T) {
 		return s.sh("cd ../out; find . -type f | sort | xargs")
 	}
 	const want = "./cut/below/extra ./cut/below/new ./cut/unseen ./whole/extra ./whole/kept.tmp\n"
-	if got := left("cut", "whole/extra"); got != want {
+	if got := left(always, "cut", "whole/extra"); got != want {
 		t.Errorf("the copy has %s", got)
 	}
+	if got := left(once, "cut"); got != strings.Replace(want, "./whole/extra ", "", 1) {
+		t.Errorf("after a passing fault the copy has %s", got)
+	}
+	restore := transfer.RuleLookAgain.Omit()
+	got := left(always, "cut")
+	if restore(); strings.Contains(got, "whole/extra") {
+		t.Error("nothing is lost without the second listing")
+	}
 	defer transfer.RuleDeleteOnlyListed.Omit()()
-	defer transfer.RuleLookAgain.Omit()()
-	if strings.Contains(left("cut"), "unseen") {
+	if strings.Contains(left(once, "cut"), "unseen") {
 		t.Error("nothing is lost without the rule")
 	}
 }
