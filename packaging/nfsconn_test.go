@@ -30,6 +30,7 @@ const (
 )
 
 const (
+	opClose         = 4
 	opGetAttributes = 9
 	opGetHandle     = 10
 	opLock          = 12
@@ -42,6 +43,7 @@ const (
 	opList          = 26
 	opSetClient     = 35
 	opConfirmClient = 36
+	opWrite         = 38
 )
 
 // xdr encodes an int in four bytes, and a string with its length and padding.

@@ -3,7 +3,6 @@ package packaging_test
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -16,6 +15,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
+const piece = "x"
+
 // withPublishing returns a gateway's machine and mount, and a worker's view of the folder "published".
 func withPublishing(t *testing.T) (_ *machine, mount string, published folder) {
 	cluster := devtest.Start(t, devcluster.Options{Mounts: 2})
@@ -23,23 +24,30 @@ func withPublishing(t *testing.T) (_ *machine, mount string, published folder) {
 	return newMachine(t, strings.NewReplacer()), cluster.Mounts()[1], folder(cluster.Mounts()[0] + "/published")
 }
 
-// beginCopy makes a read-only file in the folder "published", and leaves it open.
+// beginCopy makes a read-only file of one piece in the folder "published", and leaves it open.
 func (c *nfsConn) beginCopy(t *testing.T, name string) (finish func() error) {
-	const opClose, write, create, guarded, mode = 4, 2, 1, 1, 1 << 1
+	const write, create, guarded, mode = 2, 1, 1, 1 << 1
 	opened, err := c.at("published", opOpen, 0, write, 0, c.client, rand.Text(), create, guarded, 2, 0, mode, string(xdr(0o444)), 0, name)
 	must(t, err)
 	confirmed, err := c.at("published/"+name, opConfirmOpen, opened[:16], 1)
 	must(t, err)
+	must(t, c.writePiece(name, [16]byte(confirmed), 0))
 	return func() error {
 		_, err := c.at("published/"+name, opClose, 2, confirmed[:16])
 		return err
 	}
 }
 
+func (c *nfsConn) writePiece(name string, state [16]byte, offset int) error {
+	const stable = 2
+	_, err := c.at("published/"+name, opWrite, state, uint64(offset), stable, piece)
+	return err
+}
+
 // becomesImmutable waits for that until some time has passed.
 func (f folder) becomesImmutable(name string, within time.Duration) bool {
 	for end := time.Now().Add(within); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if errors.Is(os.Truncate(f.path(name), 0), unix.EPERM) {
+		if info, err := os.Stat(f.path(name)); err == nil && errors.Is(os.Truncate(f.path(name), info.Size()), unix.EPERM) {
 			return true
 		}
 	}
@@ -51,13 +59,20 @@ func (m *machine) stop(pidFile string) {
 	m.mustRun("", "sh", "-ec", `read group <"$0"; kill -TERM "-$group"; while grep -qsE "\) [^Z] [0-9]+ $group " /proc/[0-9]*/stat; do sleep 0.1; done`, m.dir+pidFile)
 }
 
-func wantOnlyWholePublished(t *testing.T, published folder, interrupt func()) {
+// wantCopyToOutlast has the copy "half" go on for half a minute after a restart.
+func wantCopyToOutlast(t *testing.T, published folder, restart func(), copyPiece func(offset int) error) {
+	const pieces = 100
 	if !published.becomesImmutable("whole", 2*time.Minute) {
 		t.Error("the finished copy stays mutable")
 	}
-	if interrupt(); published.becomesImmutable("half", 2*time.Second) {
-		t.Error("the unfinished copy is immutable")
+	restart()
+	for i := range pieces {
+		if published.becomesImmutable("half", 300*time.Millisecond) {
+			t.Fatal("the unfinished copy is immutable")
+		}
+		must(t, copyPiece(1+i))
 	}
+	must(t, published.holds("half", strings.Repeat(piece, 1+pieces)))
 }
 
 func TestGaneshaPublishesNoUnfinishedCopyAsItStops(t *testing.T) {
@@ -67,23 +82,36 @@ func TestGaneshaPublishesNoUnfinishedCopyAsItStops(t *testing.T) {
 	artist := m.connectNFS()
 	artist.beginCopy(t, "half")
 	must(t, artist.beginCopy(t, "whole")())
-	wantOnlyWholePublished(t, published, func() { m.stop("/ganesha.pid") })
+	wantCopyToOutlast(t, published, func() {
+		m.stop("/ganesha.pid")
+		m.startGanesha(mount)
+		artist = m.connectNFS()
+	}, func(offset int) error {
+		return artist.writePiece("half", [16]byte{}, offset) // Its owner may write to a read-only file, but not open it again.
+	})
 }
 
 func TestSambaPublishesNoUnfinishedCopyAsItStops(t *testing.T) {
-	const create, shareAll, onlyNew = 5, 7, 2
 	need(t, "smbd", "smbpasswd")
 	m, mount, published := withPublishing(t)
 	m.startSamba(mount)
-	last := smbFile{smbConn: m.connectSMB()}
-	for _, file := range []string{"half", "whole"} {
-		name := wide(fmt.Sprint("published/", file))
-		answer, err := last.call(create, []uint32{57, 2, 0, 0, 0, 0, smbAll, 0, shareAll, onlyNew, 0}, []uint16{smbHeader + 56, uint16(len(name))}, [8]byte{}, name)
-		must(t, errors.Join(err, os.Chmod(published.path(file), 0o444)))
-		last.id = [16]byte(answer[64:])
+	artist := m.connectSMB()
+	begin := func(name string) smbFile {
+		f, err := artist.create("published/"+name, smbAll, smbNew, 0)
+		must(t, err)
+		must(t, errors.Join(os.Chmod(published.path(name), 0o444), f.writeAt(piece, 0)))
+		return f
 	}
-	must(t, last.close())
-	wantOnlyWholePublished(t, published, func() { m.stop("/samba/smbd.pid") })
+	begin("half")
+	must(t, begin("whole").close())
+	wantCopyToOutlast(t, published, func() {
+		m.stop("/samba/smbd.pid")
+		m.startSamba(mount)
+		artist = m.connectSMB()
+	}, func(offset int) error {
+		f := artist.open("published/half", smbAll)
+		return errors.Join(f.writeAt(piece, offset), f.close())
+	})
 }
 
 func TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted(t *testing.T) {
