@@ -10,4 +10,5 @@ A model tried these with the packaged settings, and with the clients of Linux 6.
 | X67: locks that do not bind | Reproduced, as [H19](bugs/H19-flock-does-not-bind-a-gateways-clients.md) and [H20](bugs/H20-an-smb-lock-is-lost-in-silence.md). |
 | Linux shows Ganesha's failed listing as a short one | Reproduced and fixed, in [H6](bugs/H6-ganesha-cuts-a-listing-short.md). |
 | Samba refuses names that begin with `._` | Reproduced and fixed, as [H27](bugs/H27-samba-refuses-some-names.md). |
+| `del *` reports an error beside a `._` file | Reproduced. It is what is left of [H27](bugs/H27-samba-refuses-some-names.md). |
 | Ganesha with more than 16 groups | Not tried. |

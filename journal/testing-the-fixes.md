@@ -53,4 +53,3 @@ Authors had repeated only their new tests. A fix can make an old test unsteady, 
 - Overwrites waited 17 s in an outage of the bucket with a paused node. Their pacing in the record fits full journals.
 - Seven reads took up to 16.5 s during drains in outages of the bucket. They may have been for cold bytes.
 - `shoal clone` of 0.4.0 refused a path inside a project's mount of this release.
-- `del *` in `smbclient` reported an error beside a `._` file, though both files went.

@@ -17,6 +17,10 @@ At first the client then failed to say that it had given the file up, as a teste
 **Cost.** A gateway's close of a new file in such a folder reads its descriptors and the table of sockets from `/proc`. That was not timed. A copy that goes on after the restart stays mutable until a `chmod` or the command.
 
 **What is left, and why.** A workstation closes the file of a killed `cp` by the same request as a finished one. Ganesha also closes the files of a workstation that has died or rebooted, and does nothing else that the mount could see.
+In a trace of Ganesha 4.3, one thread made both kinds of `close`, with its sockets open. It removed its record of the rebooted client only after that call had returned.
+The mount could let no gateway's close publish. That was not built, since every finished copy of a read-only file would then silently stay mutable.
 
-**Tests.** `packaging.TestGaneshaPublishesNoUnfinishedCopyAsItStops` and `TestSambaPublishesNoUnfinishedCopyAsItStops` run the real servers. They replace a marked test in which a plain close stood for the gateway's, and which no fix could have passed.
+Ganesha 4.3 refuses a new open for writing of a read-only file, even to its owner. So a client that must open its file again after a restart gets EACCES.
+
+**Tests.** `packaging.TestGaneshaPublishesNoUnfinishedCopyAsItStops` and `TestSambaPublishesNoUnfinishedCopyAsItStops` run the real servers. They replace a marked test in which a plain close stood for the gateway's, and which no fix could have passed. Like that one, they go on writing for half a minute, here through the restarted server. Both fail without the fix.
 `TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted` is marked as expected to fail.

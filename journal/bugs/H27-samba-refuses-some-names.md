@@ -1,6 +1,6 @@
 # H27: Samba hides and refuses names that begin with `._`
 
-**Found by** a tester, a model.
+**Found by** a tester, a model. It is open only for an error that its fix has brought.
 
 **How it showed.** `rsync` onto the share exited with 23 at `__init__.py`, whose temporary name begins so. A worker's files with such names could not be opened.
 
@@ -10,4 +10,7 @@
 
 **Cost.** Workstations see the files of resource forks, as workers always did. Samba still moves and removes `._NAME` along with `NAME`, as macOS does.
 
-**Test.** `packaging.TestSambaServesNamesLikeThoseOfResourceForks`.
+**What is left.** A client that removes all that it has listed finds some forks gone. On 4.25, `smbclient`'s `del *` reported two of six, and removed everything. Its `deltree` stopped at the first, on 4.17 too.
+`fruit_unlinkat` has no setting for that. The mount could keep the fork, but the next file of that name would inherit it. It could hide the fork from listings, but a copy would then silently lack it. Both were reasoned, and are worse than the error.
+
+**Tests.** `packaging.TestSambaServesNamesLikeThoseOfResourceForks` fails without the setting on 4.17 and 4.25. `TestAFolderWithResourceForksCanBeRemovedThroughSamba` is marked.

@@ -9,6 +9,9 @@
 **What was tried.** A script tried `fdatasync` in the lease's place, since a write-back makes the next store to a mapping stamp the file. That held on ext4, but not on tmpfs. And beside a direct write of 256 MiB it read an old byte in one of five runs, after which no time moved.
 So an import could again keep old bytes, which is worse.
 
-Two other ways were not built. `/proc/*/maps` misses other containers, and those direct writes. Comparing every recently changed file again would rest on a guess at how long a write can last.
+A small program then searched the descriptors and mappings in `/proc`, beside the lease. Both found an ordinary writer. Only the lease found one outside the search's PID namespace, or a loop device.
+With 300 processes of 40 descriptors each, on busy processors, a search took 390 ms and the lease 10 µs. So this too would trade a rare error for old bytes.
+
+Comparing every recently changed file again was not built. It would rest on a guess at how long a write can last.
 
 **Test.** `transfer.TestACopyRefusesNoWriterOfItsSource`, which depends on luck.
