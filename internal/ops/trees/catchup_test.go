@@ -1,10 +1,13 @@
 package trees_test
 
 import (
+	"errors"
 	"fmt"
+	"path"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -58,6 +61,36 @@ func TestACloneFollowsALongRotation(t *testing.T) {
 		})
 		if entries, err := s.tree.ReadDir("copy/logs"); len(entries) != logs+1 {
 			s.Errorf("the copy has %d logs: %v", len(entries), err)
+		}
+	})
+}
+
+func TestACloneHasNoTagOrTimeThatAFileGotAfterItLeft(t *testing.T) {
+	withShot(t, func(s studio) {
+		tag := func(path, value string) error {
+			return s.inner.SetXattr(s.ctx, root, fsop.SetXattr{Ino: s.ino(path), Xattr: fsop.Xattr{Name: "user.status", Value: []byte(value)}})
+		}
+		changes := map[string]func(string) error{
+			"tagged":   func(path string) error { return tag(path, "rejected") },
+			"retagged": func(path string) error { return tag(path, "rejected") },
+			"dated":    func(path string) error { return s.tree.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)) },
+		}
+		for name := range changes {
+			s.must(s.tree.WriteFile("shot/"+name, nil, 0o644))
+		}
+		s.must(tag("shot/retagged", "good"))
+		defer trees.BeforeCopying(func(listed string) {
+			if name := path.Base(listed); changes[name] != nil {
+				if err := errors.Join(s.tree.Rename("shot/"+name, name), changes[name](name)); err != nil {
+					s.Error(err)
+				}
+			}
+		})()
+		s.must(s.job(root).Clone(s.ctx, "/shot", "/copy"))
+		for name := range changes {
+			if _, err := s.tree.Stat("copy/" + name); err == nil {
+				s.Errorf("the clone has the file that was %s elsewhere", name)
+			}
 		}
 	})
 }

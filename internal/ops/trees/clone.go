@@ -117,7 +117,7 @@ func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name
 		if !f.isKept() {
 			return nil
 		}
-		return place{path: f.path}.fail("clone", c.copyAttrs(ctx, &f.from, f.made))
+		return place{path: f.path}.fail("clone", c.copyAttrs(ctx, &f.from, f.xattrs, f.made))
 	})
 }
 
@@ -151,7 +151,7 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 
 // copyListed clones the inode that was listed at a place, or fails with errUnsound.
 func (c *cloning) copyListed(ctx context.Context, from place, last state, dir ident.Ino, name string) (copied state, _ error) {
-	inode, err := c.open(ctx, c.source, from, 0)
+	inode, err := c.read(ctx, from)
 	if err == nil && c.checksPlaces() {
 		copied, err = c.copyChecked(ctx, from, inode, last, dir, name)
 	} else if err == nil {
@@ -167,7 +167,15 @@ func (c *cloning) copyListed(ctx context.Context, from place, last state, dir id
 	return copied, err
 }
 
-func (c *cloning) copyInode(ctx context.Context, from place, inode *fsop.Inode, dir ident.Ino, name string) (state, error) {
+func (c *cloning) read(ctx context.Context, at place) (from original, err error) {
+	if from.Inode, err = c.open(ctx, c.source, at, 0); err == nil && from.HasXattrs {
+		from.xattrs, err = c.source.Xattrs(ctx, at.Ino)
+		from.xattrs = c.user.Copies(&from.Attr, new(fsop.Attr), from.xattrs)
+	}
+	return from, err
+}
+
+func (c *cloning) copyInode(ctx context.Context, from place, inode original, dir ident.Ino, name string) (state, error) {
 	switch {
 	case inode.IsDir():
 		return c.copyFolder(ctx, from, inode, dir, name)
@@ -194,7 +202,7 @@ func errLeft(path string) error {
 	return fmt.Errorf("%q was moved or removed meanwhile, so nothing was cloned: try again, or clone from a snapshot", path)
 }
 
-func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, dir ident.Ino, name string) (state, error) {
+func (c *cloning) copyFolder(ctx context.Context, at place, from original, dir ident.Ino, name string) (state, error) {
 	if !c.user.May(&from.Attr, unix.R_OK|unix.X_OK) {
 		return 0, syscall.EACCES
 	}
@@ -203,7 +211,7 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, di
 	if err != nil {
 		return 0, err
 	}
-	f := &folder{path: at.path, from: from.Attr, made: made, in: from.Parent, name: name, copied: stateOf(&from.Attr)}
+	f := &folder{path: at.path, from: from.Attr, made: made, in: from.Parent, name: name, xattrs: from.xattrs, copied: from.state()}
 	if at.dir != nil {
 		f.in = at.dir.Ino
 	}
@@ -223,7 +231,7 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from *fsop.Inode, di
 	return f.copied, err
 }
 
-func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (copied state, err error) {
+func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, name string) (copied state, err error) {
 	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{from: &from.Attr, made: make(chan struct{})})
 	first := known.(*firstLink)
 	if !seen {
@@ -235,7 +243,7 @@ func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.In
 		return copied, err
 	}
 	outdated := false // The first copy may be older than this name.
-	if c.checksPlaces() && first.copied != stateOf(&from.Attr) && first.from.Version < from.Version {
+	if c.checksPlaces() && first.copied != from.state() && first.from.Version < from.Version {
 		if _, outdated, err = c.hasMoved(ctx, first.from); err != nil {
 			return 0, err
 		}
@@ -249,25 +257,28 @@ func (c *cloning) copyOrLink(ctx context.Context, from *fsop.Inode, dir ident.In
 	return c.copyOrLink(ctx, from, dir, name)
 }
 
-func (c *cloning) copyFile(ctx context.Context, from *fsop.Inode, dir ident.Ino, name string) (ident.Ino, state, error) {
+func (c *cloning) copyFile(ctx context.Context, from original, dir ident.Ino, name string) (ident.Ino, state, error) {
 	if from.Type() == syscall.S_IFREG {
 		made, version, err := c.client.CloneVersion(ctx, c.user, fsop.Clone{Snapshot: c.snapshot, From: from.Ino, Dir: dir, Name: name})
 		due, cloned := made, from.Attr
 		if c.user.Copies(&from.Attr, &due, nil); stateOf(&due) != stateOf(&made) { // Its rights have changed.
 			cloned = made
 		}
-		cloned.DataVersion = version
-		return made.Ino, stateOf(&cloned), err
+		cloned.DataVersion, cloned.Atime, cloned.Mtime = version, made.Atime, made.Mtime
+		var xattrs []fsop.Xattr
+		if err == nil && made.HasXattrs && c.checksPlaces() {
+			xattrs, err = c.live.Xattrs(ctx, made.Ino)
+		}
+		return made.Ino, stateOf(&cloned, xattrs...), err
 	}
 	made, err := c.client.Create(ctx, c.user, fsop.Create{Dir: dir, Name: name, Mode: from.Type() | 0o600, Rdev: from.Rdev, Target: from.Target})
 	if err != nil {
 		return 0, 0, err
 	}
-	return made.Ino, stateOf(&from.Attr), c.copyAttrs(ctx, &from.Attr, made)
+	return made.Ino, from.state(), c.copyAttrs(ctx, &from.Attr, from.xattrs, made)
 }
 
-func (c *cloning) copyAttrs(ctx context.Context, from *fsop.Attr, to fsop.Attr) error {
-	xattrs, err := c.source.Xattrs(ctx, from.Ino)
+func (c *cloning) copyAttrs(ctx context.Context, from *fsop.Attr, xattrs []fsop.Xattr, to fsop.Attr) (err error) {
 	for _, inherited := range to.ACLs() {
 		err = cmp.Or(err, c.client.SetXattr(ctx, c.user, fsop.SetXattr{Ino: to.Ino, Xattr: fsop.Xattr{Name: inherited.Name}, Remove: true}))
 	}

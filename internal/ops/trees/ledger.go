@@ -17,6 +17,7 @@ import (
 type folder struct {
 	path       string
 	from, made fsop.Attr
+	xattrs     []fsop.Xattr
 	in         ident.Ino // It is the folder of the source in which it was met.
 	name       string    // It is that of the copy in the parent's.
 	parent     *folder   // It is nil for the top.
@@ -43,12 +44,26 @@ func (f *folder) amend() {
 	}
 }
 
-// state is a hash of an inode's contents and rights. A rename leaves it alone.
+// state is a hash of an inode's contents, rights, times and extended attributes. A rename leaves it alone.
 type state uint64
 
-func stateOf(a *fsop.Attr) state {
-	return state(maphash.Comparable(nameSeed, fsop.Attr{Ino: a.Ino, DataVersion: a.DataVersion, Mode: a.Mode, UID: a.UID, GID: a.GID, ACL: a.ACL}))
+func stateOf(a *fsop.Attr, xattrs ...fsop.Xattr) state {
+	sum := maphash.Comparable(nameSeed, fsop.Attr{
+		Ino: a.Ino, DataVersion: a.DataVersion, Mode: a.Mode, UID: a.UID, GID: a.GID, ACL: a.ACL, DefaultACL: a.DefaultACL, Atime: a.Atime, Mtime: a.Mtime,
+	})
+	for _, x := range xattrs {
+		sum += maphash.Comparable(nameSeed, [3]uint64{uint64(a.Ino), nameHash(x.Name), maphash.Bytes(nameSeed, x.Value)})
+	}
+	return state(sum)
 }
+
+// original is an inode of the source, with the extended attributes that its copy is to get.
+type original struct {
+	*fsop.Inode
+	xattrs []fsop.Xattr
+}
+
+func (o original) state() state { return stateOf(&o.Attr, o.xattrs...) }
 
 // sighting is the state in which an inode was found when its copy could not be kept, and the first round in which it was so.
 type sighting struct {

@@ -35,15 +35,15 @@ func (c *cloning) checksPlaces() bool { return c.catchesUp() && RuleCopiedInPlac
 
 // copyChecked clones an inode, and fails with errUnsound if it cannot keep the copy. last is what the try before has returned,
 // after which the name was looked up. A folder that is still in that state has had it under the name.
-func (c *cloning) copyChecked(ctx context.Context, from place, inode *fsop.Inode, last state, dir ident.Ino, name string) (copied state, err error) {
-	inPlace := from.Inode != nil || from.dir == nil // One that came with its entry was read at the same instant.
+func (c *cloning) copyChecked(ctx context.Context, from place, inode original, last state, dir ident.Ino, name string) (copied state, err error) {
+	inPlace := from.Inode != nil && !inode.HasXattrs || from.dir == nil // One that came with its entry was read at the same instant.
 	if !inPlace {
 		found, err := c.source.Lookup(ctx, from.dir.Ino, from.Name)
 		if inPlace = found.Ino == from.Ino; unlessGone(err) != nil {
 			return 0, err
 		}
 	}
-	before := stateOf(&inode.Attr)
+	before := inode.state()
 	if !inPlace && !inode.IsDir() && (inode.Nlink == 0 || !c.wasSeenAs(inode.Ino, before, false)) {
 		return 0, errUnsound
 	}
