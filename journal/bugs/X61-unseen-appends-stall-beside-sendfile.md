@@ -1,4 +1,4 @@
-# X61: unseen appends stall while their log is sent and emptied (open)
+# X61: unseen appends stall while their log is sent and emptied
 
 **Found by** the author of the fix of [A22](A22-appends-stall-beside-sendfile.md), a model, by reasoning.
 
@@ -6,6 +6,20 @@
 
 **Cause.** By reading, it is A22's circle of waits. That fix watches the appender's thread, which this mount cannot see.
 
-**Why it is open.** There was no time to try a fix. Nothing is lost.
+**Fix.** While every fill lies wholly past the file's end, the mount gives up its wait for an unseen write's landing after 50 ms, and its tries to lower the size after 25 (`hidesLanding` in `changes.go`). Each took 500 ms.
+Such a fill was refused with EINTR after those waits too, and it has no bytes to pad.
 
-**Test.** `mount.TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied`, which runs on request.
+| appenders | calls in 25 s | slowest | copies | with EINTR | with zeros |
+| --- | --- | --- | --- | --- | --- |
+| unseen, before | 2,322 | 14.7 s | 1,815 | 21 | 22 |
+| unseen, after | 9,552 | 3.6 s | 7,622 | 100 | 55 |
+| the same again | 9,019 | 4.1 s | 7,175 | 91 | 3 |
+| seen, before | 4,960 | 2.1 s | 2,323 | 25 | 27 |
+
+Each row is one run on three cores. [M26](M26-zeros-past-the-end-after-a-lapse.md) says why a copy beside a truncation can have zeros in its last page.
+
+**What failed first.** The kernel's size was taken as the proof, if it had been below the write's end before the reply. A call still took over 10 s in two runs of two. In 25 of 29 stalls that proof was not to be had.
+
+**Cost.** A copy can get EINTR where a proof would have come within 500 ms ([M32](M32-a-copy-fails-while-its-source-shrinks.md)). The share of such copies did not change.
+
+**Test.** `mount.TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied` fails without the fix. It is among the costly tests, as A22's is.

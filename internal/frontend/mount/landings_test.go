@@ -16,7 +16,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // lateBy has b make a change, and returns once a shows it. The reply is then still to reach b's kernel.
@@ -362,7 +361,7 @@ func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
 }
 
 func TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
-	knownbug.OnRequest(t, "X61")
+	devtest.Costly(t)
 	sendBesideTruncations(inNewFolder(t, startBoxed(t), startMount(t)))
 }
 

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 func TestAStarvedRenamerLeavesNoOldParentOnceAnotherMountHasSeenTheMove(t *testing.T) {
-	knownbug.OnRequest(t, "F30") // It depends on the scheduler.
+	devtest.Costly(t)
 	a, b := inNewFolder(t, startBoxed(t), startMount(t))
 	var allowed unix.CPUSet
 	must(t, unix.SchedGetaffinity(0, &allowed))
