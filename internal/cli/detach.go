@@ -7,13 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
 )
 
@@ -35,7 +35,7 @@ func detach(cmd *cobra.Command, dir string) error {
 	env := []string{detachedVariable + "=1"}
 	// While an automount is under way, the kernel lets only the automounter's process group walk onto its folder. The
 	// mount's processes are outside that group, so they come through a descriptor of this one.
-	if mounts, _ := mountinfo.GetMounts(nil); isAutomounted(dir, mounts) {
+	if mounts, _ := mountinfo.GetMounts(nil); fusedev.IsAutomounted(dir, mounts) {
 		folder, err := os.OpenFile(dir, unix.O_PATH, 0)
 		if err != nil {
 			return err
@@ -47,19 +47,6 @@ func detach(cmd *cobra.Command, dir string) error {
 		return startService(cmd, dir, env)
 	}
 	return startSession(cmd.Context().Done(), env)
-}
-
-// isAutomounted reports whether the nearest mount on or above a real path is autofs. A direct map has it on the folder, and
-// an indirect one above.
-func isAutomounted(dir string, mounts []*mountinfo.Info) bool {
-	for dir = filepath.Clean(dir); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		for _, m := range slices.Backward(mounts) {
-			if m.Mountpoint == dir {
-				return m.FSType == "autofs"
-			}
-		}
-	}
-	return false
 }
 
 // wayThroughAutomount returns the path that detach has passed on, if that still leads to the folder.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `cli.TestAFolderOfAnIndirectMapCountsAsAutomounted`. The tester's script passes with autofs in a guest with Linux 6.12.
+**Test.** `fusedev.TestAFolderOfAnIndirectMapCountsAsAutomounted`. The tester's script passes with autofs in a guest with Linux 6.12.

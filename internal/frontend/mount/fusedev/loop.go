@@ -65,7 +65,9 @@ type Conn struct {
 	inbox   *Inbox
 	guard   *guard // nil where the kernel has no AIO
 	left    inheritance
-	way     struct { // in, once dir is none
+	// mayExpire is set below autofs.
+	mayExpire bool
+	way       struct { // in, once dir is none
 		sync.Mutex
 		path     string
 		missedAt time.Time
@@ -86,7 +88,7 @@ type Conn struct {
 }
 
 func newConn(device *os.File, opts Options) *Conn {
-	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
+	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
 }
 
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,

@@ -42,7 +42,7 @@ func Prepare(dir string) (string, error) {
 	if dir, err = os.Readlink(fmt.Sprint("/proc/self/fd/", folder)); err != nil {
 		return "", err
 	}
-	if top := TopMount(dir); top == nil || !isFUSE(top) {
+	if !showsFUSE(dir) {
 		return dir, nil
 	}
 	dead := make(chan bool, 1)
@@ -71,6 +71,11 @@ func mountsOn(dir string) []*mountinfo.Info {
 
 func isFUSE(m *mountinfo.Info) bool { return strings.HasPrefix(m.FSType, "fuse") }
 
+func showsFUSE(dir string) bool {
+	top := TopMount(dir)
+	return top != nil && isFUSE(top)
+}
+
 func deviceOf(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }
 
 // TopMount returns the mount that shows at a real path, or nil if that is no mount point.
@@ -85,13 +90,14 @@ func TopMount(dir string) *mountinfo.Info {
 // answered from the kernel's cache.
 func IsDead(dir string) bool { return errors.Is(unix.Statfs(dir, new(unix.Statfs_t)), unix.ENOTCONN) }
 
-func clearDeadMounts(dir string) error {
-	for IsDead(dir) {
-		if err := unmount(dir, true); err != nil {
-			return fmt.Errorf("clear the dead mount on %s: %w", dir, err)
-		}
+// showsDeadMount is IsDead for the mount's own folder.
+func (c *Conn) showsDeadMount() bool {
+	folder, err := c.walk(c.dir, answerWait)
+	if err != nil {
+		return false
 	}
-	return nil
+	defer unix.Close(folder)
+	return IsDead(fmt.Sprint("/proc/self/fd/", folder))
 }
 
 func unmount(dir string, evenIfBusy bool) error {
@@ -108,7 +114,7 @@ func unmount(dir string, evenIfBusy bool) error {
 
 // Unmount takes the mount away, unless it has been detached. If programs still use it, they get errors from then on.
 func (c *Conn) Unmount() (wasBusy bool, err error) {
-	if !c.isAt(c.dir) { // it was detached, and the folder may be another mount's by now
+	if !c.isListed() || !c.isAt(c.dir) { // it was detached, and the folder may be another mount's by now
 		return true, nil
 	}
 	if unmount(c.dir, false) == nil {
@@ -124,17 +130,27 @@ func (c *Conn) ClearCovered() error {
 	if top := TopMount(c.dir); covered == 0 || top == nil || deviceOf(top) != covered {
 		return nil
 	}
-	return clearDeadMounts(c.dir)
+	for c.showsDeadMount() {
+		if err := unmount(c.dir, true); err != nil {
+			return fmt.Errorf("clear the dead mount on %s: %w", c.dir, err)
+		}
+	}
+	return nil
 }
 
 // Aborted reports whether a connection that has ended has left a dead mount, as it does unless it was unmounted.
 func (c *Conn) Aborted() bool {
 	// umount -f aborts first, and takes the mount away a moment later.
 	for range abortChecks {
-		if !slices.ContainsFunc(mountsOn(c.dir), func(m *mountinfo.Info) bool { return deviceOf(m) == c.Device() }) {
+		if !c.isListed() {
 			return false
 		}
 		time.Sleep(abortCheckEvery)
 	}
 	return true
+}
+
+// isListed reports whether the table of mounts has this one on its folder. Unlike a walk, that starts no automount.
+func (c *Conn) isListed() bool {
+	return slices.ContainsFunc(mountsOn(c.dir), func(m *mountinfo.Info) bool { return deviceOf(m) == c.Device() })
 }

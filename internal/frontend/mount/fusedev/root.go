@@ -24,7 +24,7 @@ var ErrNoWayIn = errors.New("the mount has been detached, and only root's can th
 // OpenRoot returns an O_PATH descriptor of the root of this very mount. It makes no request. While that is open, umount fails.
 func (c *Conn) OpenRoot() (int, error) {
 	if !c.ShunsDir.Load() {
-		if root, ok := c.openRootAt(c.dir); ok {
+		if root, ok := c.openRootAt(c.dir, 0); ok {
 			return root, nil
 		}
 	}
@@ -35,7 +35,7 @@ func (c *Conn) OpenRoot() (int, error) {
 	}
 	c.way.Lock()
 	defer c.way.Unlock()
-	if root, ok := c.openRootAt(c.way.path); ok {
+	if root, ok := c.openRootAt(c.way.path, 0); ok {
 		return root, nil
 	}
 	if time.Since(c.way.missedAt) > time.Second {
@@ -43,7 +43,7 @@ func (c *Conn) OpenRoot() (int, error) {
 			return FolderOf(m) != "/" || deviceOf(m) != c.Device(), false
 		})
 		for _, m := range mounts {
-			if root, ok := c.openRootAt(m.Mountpoint); ok {
+			if root, ok := c.openRootAt(m.Mountpoint, time.Second); ok {
 				c.way.path = m.Mountpoint
 				return root, nil
 			}
@@ -53,8 +53,8 @@ func (c *Conn) OpenRoot() (int, error) {
 	return 0, ErrNoWayIn
 }
 
-func (c *Conn) openRootAt(path string) (root int, ok bool) {
-	root, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+func (c *Conn) openRootAt(path string, patience time.Duration) (root int, ok bool) {
+	root, err := c.walk(path, patience)
 	if err != nil {
 		return 0, false
 	}
