@@ -30,6 +30,7 @@ At first a mount by hand had none, which was [a bug](bugs/Y4-frames-land-on-the-
 | is empty, and below `/tmp` or another sticky folder | It loses its write permission. | Scripts and the system's cleaner must be able to remove it. |
 | is empty, and a user mounts, or its disk lacks the flag | It loses its write permission. | The flag cannot be set. `fusermount3` wants that permission, so it is lent for the moment of the mount. |
 | has files, and is mounted by hand | The mount is refused, unless it covers a dead one. | `shoal mount /home`, typed by mistake, must not freeze every home. A protected folder never gets files. |
+| shows another local volume, which has files | The mount is refused. | They are [no leftovers](bugs/F38-fstab-freezes-another-volume.md). |
 | is on a network file system | Nothing is done. | Other machines use it, and frames there are on no worker's disk. |
 
 ## Passed over

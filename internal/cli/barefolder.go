@@ -27,7 +27,10 @@ const (
 	asked     protection = true
 )
 
-var errHasFiles = errors.New("empty it, or give --protect-folder to make all that is in it immutable, or --protect-folder=false to leave it writable")
+var (
+	errHasFiles  = errors.New("empty it, or give --protect-folder to make all that is in it immutable, or --protect-folder=false to leave it writable")
+	errHasVolume = errors.New("another volume is mounted there, and has files: unmount it first, or give --protect-folder=false to mount over it")
+)
 
 // protectOrWarn fails only for a folder with files, whose user must choose. It goes on after any other failure, since a worker
 // is safer with its mount than without. So it does where jobs may be waiting for a dead mount to be covered.
@@ -35,6 +38,8 @@ func protectOrWarn(dir string, how protection) error {
 	err := protectFolder(dir, how)
 	if err == nil || !isFirstProcess() {
 		return nil
+	} else if errors.Is(err, errHasVolume) {
+		return fmt.Errorf("cannot mount on %s: %w", dir, err)
 	}
 	err = fmt.Errorf("jobs can write to the local disk at %s while it is not mounted: %w", dir, err)
 	if top := fusedev.TopMount(realPath(dir)); errors.Is(err, errHasFiles) && (top == nil || top.FSType != mount.Type) {
@@ -48,7 +53,7 @@ func protectOrWarn(dir string, how protection) error {
 // the tree is not mounted. That lasts through reboots, and hinders no mount. Where that cannot be done, it takes the
 // folder's write permission away, which stops everyone but root.
 func protectFolder(dir string, how protection) error {
-	folder, err := openLocalFolder(dir)
+	folder, isVolume, err := openLocalFolder(dir)
 	if err != nil && how == byDefault { // The mount says what is wrong with the folder.
 		return nil
 	} else if err != nil {
@@ -60,6 +65,8 @@ func protectFolder(dir string, how protection) error {
 	}
 	names, err := folder.Readdirnames(1)
 	switch empty := errors.Is(err, io.EOF); {
+	case !empty && isVolume: // Its files are no leftovers, and may be in use by another path.
+		return errors.Join(err, errHasVolume)
 	case !empty && how == byDefault:
 		return errors.Join(err, fmt.Errorf("the local folder has %q: %w", names, errHasFiles))
 	case how == byDefault && (os.Geteuid() != 0 || isTemporary(realPath(dir))):
@@ -74,19 +81,20 @@ func protectFolder(dir string, how protection) error {
 }
 
 // openLocalFolder opens what jobs would find at a path without the tree. That may be a volume which is mounted there.
-func openLocalFolder(dir string) (*os.File, error) {
+func openLocalFolder(dir string) (folder *os.File, isVolume bool, _ error) {
 	beneath, err := openBareFolder(dir)
 	if !isFirstProcess() { // An automount may keep this process from walking there.
-		return beneath, err
+		return beneath, false, err
 	}
 	top := fusedev.TopMount(realPath(dir))
-	isVolume := top != nil && top.FSType != "autofs" && !strings.HasPrefix(top.FSType, "fuse")
+	isVolume = top != nil && top.FSType != "autofs" && !strings.HasPrefix(top.FSType, "fuse")
 	if !isVolume && (top != nil || !errors.Is(err, unix.EPERM)) {
-		return beneath, err
+		return beneath, false, err
 	} else if err == nil {
 		beneath.Close()
 	}
-	return os.OpenFile(dir, unix.O_DIRECTORY, 0)
+	folder, err = os.OpenFile(dir, unix.O_DIRECTORY, 0)
+	return folder, isVolume, err
 }
 
 // isLocal reports whether a folder is on this machine's own disk or in its memory.
