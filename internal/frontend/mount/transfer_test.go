@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
@@ -35,6 +36,57 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 		out, err := shoal(append(args, "--delete")...)
 		if _, lost := os.Stat(frame); lost != nil || err == nil || !strings.Contains(out, "inside the other") {
 			t.Fatalf("%v ends with %v, and the source gives %v: %s", args, err, lost, out)
+		}
+	}
+
+	// In each of these, the copy of one file would take the place of another of the source.
+	reef, around := whole+"/shows/reef", t.TempDir()
+	must(t, errors.Join(os.MkdirAll(reef+"/in/in", 0o755), os.Mkdir(around+"/in", 0o755)))
+	files := []string{frame, reef + "/in/frame", reef + "/in/in/frame"}
+	for _, c := range []struct {
+		mounted string
+		args    []string
+	}{
+		{"", []string{"import", reef + "/in", "/shows/reef"}},
+		{"", []string{"export", "/shows/reef/in", reef}},
+		{"", []string{"import", reef, "/shows/reef/in/in"}},
+		{"", []string{"export", "/shows/reef", project + "/in/in"}},
+		{"", []string{"export", "/shows/reef", reef}},
+		{"", []string{"import", whole + "/shows", "/in", "--credential", credential, "--delete"}},
+		{"/in/in", []string{"export", "/shows/reef", around}},
+		{"/in/in", []string{"export", "/shows/reef/in/in", around, "--delete"}},
+		{"/in", []string{"import", around, "/shows/reef/in/in"}},
+	} {
+		for _, file := range files {
+			must(t, os.WriteFile(file, []byte(file), 0o644))
+		}
+		if c.mounted != "" {
+			must(t, syscall.Mount(reef+c.mounted, around+"/in", "", syscall.MS_BIND, ""))
+		}
+		out, err := shoal(c.args...)
+		if c.mounted != "" {
+			must(t, syscall.Unmount(around+"/in", syscall.MNT_DETACH))
+		}
+		if err == nil || !strings.Contains(out, "inside the other") {
+			t.Errorf("%v ends with %v: %s", c.args, err, out)
+		}
+		for _, file := range files[1:] {
+			if got, err := os.ReadFile(file); string(got) != file {
+				t.Errorf("after %v, %s has %q: %v", c.args, file, got, err)
+			}
+		}
+	}
+
+	// These leave their sources alone.
+	for _, args := range [][]string{
+		{"import", reef, "/shows/reef/kept", "--exclude", "kept"},
+		{"import", reef + "/in/in", "/shows/reef"},
+		{"snapshot", "create", "night"},
+		{"export", "/.snapshots/night/shows/reef", reef},
+		{"export", "/.snapshots/night/shows/reef", reef + "/kept"},
+	} {
+		if out, err := shoal(args...); err != nil {
+			t.Errorf("%v: %v: %s", args, err, out)
 		}
 	}
 }

@@ -33,6 +33,8 @@ type deletions struct {
 	blocked map[string]bool
 	// uncopied has the originals whose copies have failed.
 	uncopied []*node
+	// unsearched is set if a share could not look everywhere for the files that have moved.
+	unsearched atomic.Bool
 }
 
 func (d *deletions) noteUncopied(original *node) {
@@ -98,6 +100,9 @@ func (j *Job) startDeletions(ctx context.Context) bool {
 		j.finishLinks(ctx, false)
 	}
 	late := j.findLatecomers(ctx)
+	if j.deletions.unsearched.Load() {
+		late.unknown.Store(true)
+	}
 	for _, n := range j.deletions.uncopied {
 		late.add(n)
 	}
@@ -208,10 +213,11 @@ func (j *Job) remove(ctx context.Context, f *folder, old *node) (gone bool) {
 // empty deletes what is selected in a folder of the target, and reports whether nothing has had to stay but what is excluded.
 func (j *Job) empty(ctx context.Context, dir *node, only *Selection, late *latecomers) bool {
 	entries, err := j.target.list(ctx, dir)
-	if j.isSameFolder(ctx, j.tops.from, dir) {
-		err = errInsideItself
-	} else if err == nil {
+	if err == nil {
 		err = j.target.describe(ctx, dir)
+	}
+	if err == nil {
+		err = j.checkNotSource(ctx, dir)
 	}
 	if isGone(err) { // Another share has deleted it.
 		return true

@@ -103,6 +103,8 @@ type Job struct {
 	partials  partials
 	// crew is the group that the folder above the target gives to all that is made in it, or nil.
 	crew *uint32
+	// entrances are the folders through which the target may lead into the source.
+	entrances []*node
 
 	files          chan func()
 	folders, bytes *semaphore.Weighted
@@ -204,10 +206,14 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 	if j.excluded, err = newExclusions(j.Exclude); err != nil {
 		return err
 	}
+	j.tops.from, j.tops.to = new(*from), new(*to)
+	if err := j.checkNesting(ctx); err != nil {
+		return err
+	}
 	if j.standIn != nil {
 		j.source = j.standIn(j.source)
 	}
-	if j.tops.from, j.tops.to = new(*from), new(*to); j.DryRun {
+	if j.DryRun {
 		j.target = dryRun{j.target}
 	}
 	if j.Delete {

@@ -60,11 +60,17 @@ type look struct {
 }
 
 func (l *latecomers) add(n *node) {
+	if !n.IsDir() {
+		l.addLooks(n)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.names[n.name] = true; n.IsDir() {
-		return
-	}
+	l.names[n.name] = true
+}
+
+func (l *latecomers) addLooks(n *node) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, look := range looksOf(n) {
 		l.looks[look] = true
 	}
@@ -125,6 +131,8 @@ func (j *Job) findLatecomers(ctx context.Context) *latecomers {
 			if j.checkSeen(ctx, late, &node{parent: f.from, name: e.name}, e.err) && !unchanged {
 				if old := j.findCopyIn(ctx, f.to, e.name); old == nil || old.Type() != e.from.Type() || !old.IsDir() && !old.looksLike(e.from) {
 					late.add(e.from)
+				} else if e.old = old; j.unvouched(e) { // It may have been renamed over a file of the same size and time.
+					late.addLooks(e.from)
 				}
 			}
 		})

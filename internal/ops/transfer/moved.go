@@ -16,6 +16,8 @@ type moveSearch struct {
 
 	mu    sync.Mutex
 	found []*node
+	// inTheWay has the folders that must go before what is found can be copied.
+	inTheWay []*node
 }
 
 // copyMoved comes before a share deletes. A file may have moved into a folder of another share, which may have run already or may
@@ -27,10 +29,16 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
 			j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
 		}
 	}
-	if s.tasks.Wait(); len(s.doomed) > 0 {
+	s.tasks.Wait()
+	for sought := 0; sought < len(s.doomed); s.tasks.Wait() {
+		sought, s.found, s.inTheWay = len(s.doomed), nil, nil
 		s.search(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: j.Only})
+		s.tasks.Wait()
+		for _, old := range s.inTheWay {
+			s.noteDoomed(ctx, old)
+		}
 	}
-	if s.tasks.Wait(); len(s.found) == 0 {
+	if len(s.found) == 0 {
 		return
 	}
 	moved := new(Selection)
@@ -40,7 +48,7 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
 	j.walk(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: moved, everyShare: true})
 	j.finishLinks(ctx, false)
 	for _, n := range s.found {
-		if old := j.findCopy(ctx, n); old == nil {
+		if old := j.findCopy(ctx, n); old == nil || !old.looksLike(n) {
 			j.deletions.noteUncopied(n)
 		}
 	}
@@ -64,7 +72,8 @@ func (s *moveSearch) noteDoomed(ctx context.Context, old *node) {
 	}
 }
 
-// search describes only the files whose names the target lacks.
+// search describes every file of the other shares, since one may have been renamed over another. The walk has seen to this share's
+// files, so of those it describes only the ones whose names the target lacks.
 func (s *moveSearch) search(ctx context.Context, f *folder) {
 	j, copies := s.job, map[string]*node{}
 	entries, err := j.listSource(ctx, f)
@@ -75,27 +84,39 @@ func (s *moveSearch) search(ctx context.Context, f *folder) {
 			copies[old.name] = old
 		}
 	}
-	for _, e := range entries {
-		old := copies[e.name]
+	mine := j.isMine(f.from)
+	together(entries, func(e *entry) {
 		if ctx.Err() != nil || j.excluded.match(e.name) || !s.check(ctx, f.from, e.err) || e.from == nil {
-			continue
+			return
 		}
-		if mustDescribe := e.from.Type() == 0 || old == nil && !e.from.IsDir(); mustDescribe && !s.check(ctx, e.from, j.source.describe(ctx, e.from)) {
-			continue
+		e.old = copies[e.name]
+		mayLackCopy := e.old == nil || !mine
+		if mustDescribe := e.from.Type() == 0 || mayLackCopy && !e.from.IsDir(); mustDescribe && !s.check(ctx, e.from, j.source.describe(ctx, e.from)) {
+			return
 		}
 		if e.from.IsDir() {
-			j.descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: old, only: e.only()}) })
-		} else if old == nil && e.only().isWhole() && slices.ContainsFunc(looksOf(e.from), func(l look) bool { return s.doomed[l] }) {
-			s.mu.Lock()
-			s.found = append(s.found, e.from)
-			s.mu.Unlock()
+			j.descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: e.old, only: e.only()}) })
+		} else if mayLackCopy && e.only().isWhole() && slices.ContainsFunc(looksOf(e.from), func(l look) bool { return s.doomed[l] }) {
+			s.noteUnlessCopied(ctx, e)
 		}
+	})
+}
+
+func (s *moveSearch) noteUnlessCopied(ctx context.Context, e *entry) {
+	if s.job.describeOld(ctx, e) == nil && e.seemsCopied() && !s.job.unvouched(e) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.found = append(s.found, e.from); e.old != nil && e.old.IsDir() {
+		s.inTheWay = append(s.inTheWay, e.old)
 	}
 }
 
 func (s *moveSearch) check(ctx context.Context, n *node, err error) (ok bool) {
 	if err != nil && !isGone(err) && !hasVanished(err) {
 		s.job.fail(ctx, n, fmt.Errorf("it cannot be searched for files that have moved: %w", err))
+		s.job.deletions.unsearched.Store(true)
 	}
 	return err == nil
 }

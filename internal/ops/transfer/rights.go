@@ -91,6 +91,8 @@ func (j *Job) enter(ctx context.Context, f *folder) error {
 	if !f.made {
 		if err := j.unlocking(ctx, f, func() error { return j.target.describe(ctx, f.to) }); err != nil {
 			return fmt.Errorf("its copy cannot be listed: %w", err)
+		} else if err := j.checkNotSource(ctx, f.to); err != nil {
+			return err
 		}
 	}
 	if f.crew = cmp.Or(crewOf(f.to), f.crew); j.user.InGroup(f.from.GID) {

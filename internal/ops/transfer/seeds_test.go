@@ -145,6 +145,29 @@ func playSeed(s studio, seed uint64) {
 		p.change(p.target, p.random.IntN(4))
 	}
 	p.runOnce(false)
+	p.publishBeforeShares()
+}
+
+// publishBeforeShares renames files over others, and has the model judge the losses of each share by itself.
+// A later share would make up for them. No name is used twice, since replacing a copy is no deletion.
+func (p *play) publishBeforeShares() {
+	r := &run{deletes: true, succeeded: true, early: p.source.picture(), after: p.target.picture()}
+	files := slices.DeleteFunc(slices.Sorted(maps.Keys(r.early)), func(file string) bool { return !isFile(r.early[file]) })
+	p.random.Shuffle(len(files), func(i, k int) { files[i], files[k] = files[k], files[i] })
+	for ; len(files) > 1; files = files[2:] {
+		p.must(p.source.Rename(p.source.at(files[0]), p.source.at(files[1])))
+	}
+	if r.source = p.source.picture(); maps.Equal(r.early, r.source) {
+		return
+	}
+	for _, share := range p.random.Perm(3) {
+		o := newOutcome(transfer.Options{Delete: true, Share: share, Shares: 3})
+		p.wantFailures(o, p.start(p.ctx, o), nil)
+		r.before, r.after = r.after, p.target.picture()
+		if wrongs := r.judge(); len(wrongs) > 0 {
+			p.Fatalf("%s\nshare %d, source %v\n\ttarget %v\n\tresult %v", strings.Join(wrongs, "\n"), share, r.source, r.before, r.after)
+		}
+	}
 }
 
 // change passes over the changes that the tree refuses.

@@ -1,7 +1,9 @@
 package transfer_test
 
 import (
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
@@ -95,5 +97,44 @@ func TestAShareLeavesAFolderThatItCannotOpenToItsOwnShare(t *testing.T) {
 	}
 	if found := s.differences(); found != "" {
 		t.Errorf("the trees differ:\n%s", found)
+	}
+}
+
+func TestAShareCopiesAFileThatHasTakenThePlaceOfAnother(t *testing.T) {
+	for name, c := range map[string]struct{ before, after string }{
+		"a file":         {"echo older > pub/final", "mv work/v2 pub/final"},
+		"a file like it": {"echo v1 $i > pub/final; touch -r work/v2 pub/final", "mv work/v2 pub/final"},
+		"a moved folder": {"mkdir pub/final; echo v1 $i > pub/final/a; touch -d @${i}50 pub/final/a", "mv pub/final old; mv work/v2 pub/final"},
+	} {
+		for share := range 3 {
+			s := localStudio(t)
+			inEach := func(script string) { s.sh("for i in 1 2 3 4 5 6 7 8 9; do mkdir -p $i; (cd $i; " + script + "); done") }
+			inEach("mkdir work pub old; echo v2 $i > work/v2; touch -d @${i}00 work/v2; " + c.before)
+			s.copyLocally(plain)
+			inEach(c.after)
+			s.copyLocally(transfer.Options{Delete: true, Share: share, Shares: 3})
+			if lost := s.sh(`grep -rh v . | while read line; do grep -rq "$line" ../out || echo $line; done`); lost != "" {
+				t.Errorf("in the place of %s, share %d has deleted the only copies of %q", name, share, lost)
+			}
+		}
+	}
+}
+
+func TestAShareDeletesNothingIfItCannotTellWhatHasMoved(t *testing.T) {
+	for share := range 3 {
+		s := localStudio(t)
+		s.sh("mkdir pub; for i in 1 2 3 4 5 6; do mkdir $i; seq $i > $i/v2; done")
+		s.copyLocally(plain)
+		s.sh("for i in 1 2 3 4 5 6; do mv $i/v2 pub/$i; done")
+		o := newOutcome(transfer.Options{Delete: true, Share: share, Shares: 3})
+		o.GiveSource(transfer.Quirks{Before: func(call, path string) error {
+			if call == "describe" && strings.HasPrefix(path, "pub/") {
+				return syscall.EIO
+			}
+			return nil
+		}})
+		if s.must(o.CopyLocally(s.ctx, s.local("old"), s.local("out"))); o.Counts.Deleted.Load() > 0 {
+			t.Errorf("share %d has made the changes %q", share, o.changed)
+		}
 	}
 }

@@ -9,10 +9,7 @@ import (
 	"sync/atomic"
 )
 
-var (
-	errInsideItself = errors.New("one of the two trees is inside the other, through a mount")
-	errFileInTheWay = errors.New("a file that is not listed is in the place of its copy: list the folder itself to replace that")
-)
+var errFileInTheWay = errors.New("a file that is not listed is in the place of its copy: list the folder itself to replace that")
 
 // folder is a folder of the source with its copy. That gets its attributes last, since each change of its entries sets its time.
 type folder struct {
@@ -142,18 +139,6 @@ func (j *Job) copyEntries(ctx context.Context, f *folder, entries []*entry) {
 		f.unfinished.Add(1)
 		j.descend(f.walk, func() { j.visit(ctx, sub) })
 	}
-}
-
-// isSameFolder reports whether a folder of the source is one of the target. A mount shows the cluster's inode numbers and change
-// times, but its root has another name. The source is looked at before and after the target, in case the folder is busy.
-func (j *Job) isSameFolder(ctx context.Context, from, to *node) bool {
-	if from.Ino != to.Ino {
-		return false
-	}
-	before, err1 := describeAgain(ctx, j.source, from)
-	between, err2 := describeAgain(ctx, j.target, to)
-	after, err3 := describeAgain(ctx, j.source, from)
-	return from.name == to.name || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
 }
 
 // makeFolder makes a folder's copy unless it exists. Anything else under that name gives way, if it is selected.
