@@ -23,4 +23,4 @@ Each answer of a replica has one more field. Nothing else changes while links ha
 
 ## Tests
 
-`shard.TestNewFramesAvoidANodeAtWhichWritesQueue` and `journal.TestOnAFullLinkNoWriteIsPassedForLong`.
+`shard.TestNewFramesAvoidANodeAtWhichWritesQueue`, `TestNewFramesAvoidAQueueThoughOtherShardsVoteLate` and `journal.TestOnAFullLinkNoWriteIsPassedForLong`.

@@ -103,7 +103,15 @@ func TestADrainThatIsDueLeavesCallsAShareOfTheLink(t *testing.T) {
 	})
 }
 
-func TestNewFramesAvoidANodeAtWhichWritesQueue(t *testing.T) {
+func TestNewFramesAvoidANodeAtWhichWritesQueue(t *testing.T) { createBesideAQueue(t, func(world) {}) }
+
+// A vote takes two round trips, which is longer than a folder with no queue would wait.
+func TestNewFramesAvoidAQueueThoughOtherShardsVoteLate(t *testing.T) {
+	createBesideAQueue(t, func(w world) { w.Net.SetDelay(270*time.Millisecond, 270*time.Millisecond) })
+}
+
+// createBesideAQueue calls once when writes queue at the root's owner, and wants new files to be born elsewhere.
+func createBesideAQueue(t *testing.T, once func(world)) {
 	const size = 512 << 10
 	simulate(t, simcluster.Options{Seed: 7, Nodes: 6, Shards: 24}, func(w world) {
 		c, busy := w.client("writer"), w.owner()
@@ -126,6 +134,7 @@ func TestNewFramesAvoidANodeAtWhichWritesQueue(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		other := w.client("other")
+		once(w)
 		for i := range 3 {
 			if w.create(other, ident.Root, fmt.Sprint(i), syscall.S_IFREG).Shard() == ident.Root.Shard() {
 				t.Errorf("frame %d has joined the queue", i)
