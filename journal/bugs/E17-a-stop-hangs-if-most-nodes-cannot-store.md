@@ -11,4 +11,4 @@ And a node asked a random witness of another zone, so the neighbour of the only 
 
 **Tests.** `simulation.TestAStopEndsThoughMostNodesProxiesFailTheirFlushes`, seen to fail without the fix, and `TestAStopEndsThoughOnlyOneNodeOfSixCanFlush`.
 
-**Cost.** One node may end up flushing every shard. Each witness that has the fault too costs 20 s, and calls wait meanwhile.
+**Cost.** One node may end up flushing every shard. Each witness that has the fault too cost 20 s, until [X63](X63-a-stop-waits-between-witnesses.md) was fixed.

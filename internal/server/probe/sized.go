@@ -64,9 +64,12 @@ func (p *Prober) investigate(ctx context.Context, refused, overdue int64, witnes
 	p.noteSized(ctx, trial, err)
 }
 
-var errAllStall = errors.New("the witness stalls too")
+var (
+	errAllStall = errors.New("the witness stalls too")
+	errBothFail = errors.New("the witness fails too")
+)
 
-// failsAlone returns errAllStall, or another error only if this node fails a trial before and after each of several that the witness passes. A
+// failsAlone returns errAllStall, errBothFail, or another error only if this node fails a trial before and after each of several that the witness passes. A
 // fault that all share cannot do that, however it begins and ends.
 func (p *Prober) failsAlone(ctx context.Context, trial *Trial, witness string) error {
 	if trial.Bytes == 0 || witness == "" {
@@ -85,6 +88,8 @@ func (p *Prober) failsAlone(ctx context.Context, trial *Trial, witness string) e
 		// Stalls are far enough apart without a pause.
 		if cancel(); !proven && errors.Is(failure, errStalled) {
 			return errAllStall
+		} else if !proven && !trial.Throttled {
+			return errBothFail
 		} else if !proven || !errors.Is(failure, errStalled) && clock.Sleep(ctx, bucketRetry) != nil {
 			return nil
 		}
@@ -96,6 +101,10 @@ func (p *Prober) noteSized(ctx context.Context, trial *Trial, err error) {
 	pause := sizedRetry
 	if errors.Is(err, errAllStall) {
 		pause, err = stalledRetry, nil
+	} else if errors.Is(err, errBothFail) {
+		if err = nil; p.o.Config().Run != config.Running { // The stop waits for the next witness.
+			pause = bucketRetry
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		p.complain.Do(func() {

@@ -50,6 +50,24 @@ func TestAStopEndsThoughOnlyOneNodeOfSixCanFlush(t *testing.T) {
 	stopBehindFailingProxies(t, 6, 5)
 }
 
+// Its neighbour asks four other witnesses first.
+func TestAStopSoonFindsTheOnlyNodeThatCanFlush(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 3}, func(w world) {
+		w.newFile(w.client("writer"), ident.Root, "f", 200<<10)
+		c := w.config()
+		owner := c.NodeByBoot(c.Shards[ident.Root.Shard()].Newest().Owner)
+		for _, n := range c.Nodes {
+			if n.Zone != owner.Zone || n.Name == owner.Name {
+				w.SetProxy(n.Name, failLargeBodies)
+			}
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, 70*time.Second)
+		defer cancel()
+		w.must(w.Admin().Stop(ctx, nil))
+	})
+}
+
 func TestASignalStopsAllThoughTheOnlyNodeThatCanFlushHasBegunToDrain(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 3}, func(w world) {
