@@ -25,16 +25,19 @@ Neither object is overwritten unless it has been read.
 The history could not serve. Its entries outlast a backup that is copied over the bucket, so they cannot tell a run that has been undone from one that the watermarks missed. The spare has one name, so the backup takes it back.
 A backup may be older than the spare. So the spare is made only after the watermarks have the life, notes their epoch, and counts for nothing beside earlier ones.
 
+**A new tree** has no older backup, so `format` and `restore` make its spare at once. Only a store that refused to write the watermarks showed this part, since a missing object reads as missing.
+
 ## What is left, and why
 
-- **A first run** has no spare, so its flushes wait for the watermarks. Suppose that a run on a tree of 0.2.0 stored seals without having changed the watermarks, and the configuration were then lost. The bucket would be, bit for bit,
-  what it is if a backup was copied over that run first. A salvage must take the seals in one case and refuse them in the other. A new tree has no such backup, but is treated alike. Flushes also wait if both objects fail.
+- **The first run after 0.2.0** has no spare, so its flushes wait for the watermarks. Suppose that a run on a tree of 0.2.0 stored seals without having changed the watermarks, and the configuration were then lost. The bucket would be, bit for bit,
+  what it is if a backup was copied over that run first. A salvage must take the seals in one case and refuse them in the other. Flushes also wait if both objects fail.
 - **After a power cut** takeovers wait for watermarks that cannot be read, since those may show that writes are lost. Only an operator can give that up, by deleting the object.
+  Committed positions in the spare were not built. A takeover could not tell whether they are as new as the watermarks, unless those always waited for the spare. One failing object would then stop both.
 - A planner that cannot read the list stores none. If it can be read again only after all nodes have restarted, it lacks the workers that came meanwhile.
 
 ## Tests
 
-`fsck.TestARunFlushesPastBadWatermarksAndASalvageFindsIt`, `fsck.TestASalvageDoesNotGoByASpareThatARestoreHasLeft`, `shard.TestAListOfClientsThatCannotBeReadKeepsOnlyOlderFilesAndIsNotReplaced` and
+`fsck.TestANewTreeFlushesPastBadWatermarksAndASalvageFindsIt`, `fsck.TestARunFlushesPastBadWatermarksAndASalvageFindsIt`, `fsck.TestASalvageDoesNotGoByASpareThatARestoreHasLeft`, `shard.TestAListOfClientsThatCannotBeReadKeepsOnlyOlderFilesAndIsNotReplaced` and
 `watermark.TestALedgerWhoseReadsHangIsLeftAsItIsAndStopsNoLifeOrRevocation`. `fsck.TestAFirstRunFlushesPastBadWatermarks` is expected to fail.
 
 ## Cost

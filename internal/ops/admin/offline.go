@@ -38,7 +38,10 @@ func FormatAt(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, shard
 		shards = DefaultShards
 	}
 	store := storeIn(b)
-	_, err := store.FormatAt(ctx, cluster, shards, at)
+	first, err := store.FormatAt(ctx, cluster, shards, at)
+	if err == nil {
+		watermark.FoundSpare(ctx, b, first.Config)
+	}
 	if !errors.Is(err, config.ErrFormatted) {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
@@ -72,6 +73,35 @@ func TestASalvageDoesNotGoByASpareThatARestoreHasLeft(t *testing.T) {
 			w.Error("the salvage has taken the undone run")
 		}
 	})
+}
+
+func TestANewTreeFlushesPastBadWatermarksAndASalvageFindsIt(t *testing.T) {
+	for name, found := range map[string]func(w *world){
+		"format": func(w *world) {
+			place := w.NewBucket()
+			w.must(admin.Format(w.ctx, place, 7, 1))
+			w.must(w.Adopt(place, 7))
+		},
+		"restore": func(w *world) { w.must(w.Restore(w.ctx, w.Bucket, w.NewBucket())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 93, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+				w.must(w.Stop(w.ctx))
+				w.Wipe(simcluster.AllNodes)
+				found(w)
+				w.Bucket.SetOptions(bucket.MemoryOptions{LockedPrefix: watermark.Key(w.config().Cluster)})
+				w.startAll()
+				frame := w.put(ident.Root, "frame", 1000)
+				w.flushSoon()
+				w.Wipe(simcluster.AllNodes)
+				w.Bucket.SetOptions(bucket.MemoryOptions{})
+				w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+				w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+				w.startAll()
+				w.expect(frame, contents("frame", 1000))
+			})
+		})
+	}
 }
 
 // A tree of an earlier release has no spare.

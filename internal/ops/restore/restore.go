@@ -24,6 +24,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
 const (
@@ -156,6 +157,8 @@ func (p *Plan) Apply(ctx context.Context) error {
 			return notEmpty("another command has made cluster %v there meanwhile", stored.Cluster)
 		} else if err != nil && !errors.Is(err, config.ErrSuperseded) {
 			return fmt.Errorf("storing the configuration: %w", err)
+		} else if err == nil {
+			watermark.FoundSpare(ctx, p.o.Target, stored.Config)
 		}
 	}
 	return p.target.store.Remove(ctx, config.RestoringKey)

@@ -15,6 +15,14 @@ import (
 // SpareKey returns the object of a cluster's spare.
 func SpareKey(cluster ident.Cluster) string { return historyFolder + cluster.String() }
 
+// FoundSpare gives a new tree its spare, so that its first run can flush without the ledger. No backup is older than that.
+// If it fails, the first run makes the spare.
+func FoundSpare(ctx context.Context, b bucket.Bucket, first *config.Config) {
+	var spare Ledger
+	spare.copyFrom(first)
+	_ = store(ctx, patient{b}, SpareKey(first.Cluster), &spare, bucket.IfAbsent)
+}
+
 // CatchUp takes from a spare what is later. One that was made after the ledger's time has been left by a restore.
 func (l *Ledger) CatchUp(spare *Ledger) {
 	if len(l.Lives) > 0 && spare.Since <= l.Epoch && l.Epoch < spare.Epoch {
