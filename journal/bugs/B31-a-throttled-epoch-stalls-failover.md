@@ -33,11 +33,25 @@ Holding flushes back while a node is silent was not built. The hold needs a boun
 
 The tester's case then ran five times on real processes, at one PUT a second. The longest changes took 2.9, 3.8, 3.0, 5.8 and 3.0 s.
 
+## Consent after five refusals in a row
+
+An owner now also consents for 15 s once five of its node's PUTs in a row have been throttled, whatever their keys. That comes much sooner than five refusals of one PUT.
+These runs are as above, at half a PUT a second, with the kill after 4 to 15 s.
+
+| An owner also consents | Runs with a wait of over 10 s | Longest wait |
+| --- | --- | --- |
+| Never | 10 of 48 | 19.2 s |
+| While its pacer counts half of the requests as refused | 4 of 24 | 18.9 s |
+| **After five refusals in a row** | 1 of 48 | 10.9 s |
+| After any refusal, which would copy every working set for one SlowDown | 0 of 24 | 5.8 s |
+
+No rule of safety changes, since consent may be given at any time. By reasoning, it is now also given on a node whose only busy shard is throttled, and that node cannot vouch alone meanwhile.
+
 ## What remains
 
-Luck still decides. The wait grows with the number of nodes that flush, and with a tighter limit.
+Luck still decides until the owner and its successor have both been refused that often. The marked test needs a probe that writes to the configuration's own key, which we did not want to risk. The wait grows with the number of nodes that flush, and with a tighter limit.
 
 ## Tests
 
-`simulation.TestATakeoversEpochOutbidsOtherPuts` fails without the repeats.
+`simulation.TestATakeoversEpochOutbidsOtherPuts` fails without the repeats, and `TestLuckyPulsesDoNotKeepFailoverWaitingForAnEpoch` without the consent.
 `TestFailoverDoesNotWaitForAThrottledEpoch` is expected to fail. It leaves luck out, by throttling every PUT of the configuration and nothing else.

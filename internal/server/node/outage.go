@@ -66,11 +66,11 @@ func (d *outageDetector) rest(ctx context.Context, c clock.Clock, probe func(con
 	<-ctx.Done()
 }
 
-// bucketFails also goes by the probes and the requests for data while the pulses rest.
+// bucketFails also goes by the probes and the requests for data, since pulses rest, and may pass by luck.
 func (d *outageDetector) bucketFails(now clock.Instant, data *tier.Tier) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.probedAt != 0 && now.Sub(d.probedAt) > overduePulse {
+	if d.probedAt != 0 && now.Sub(d.probedAt) > overduePulse || data.PutsAreScarce() {
 		return true
 	}
 	if errors.Is(d.lastError, bucket.ErrThrottled) {

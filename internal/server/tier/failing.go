@@ -20,6 +20,8 @@ const (
 	starvedAfter  = time.Minute
 	// throttlingMemory is for how long the operator is told of a refusal.
 	throttlingMemory = 5 * time.Second
+	// scarceMemory outlasts a lucky PUT, and the pauses of the throttled ones that follow it.
+	scarceMemory = 15 * time.Second
 )
 
 // Failing is a kind of request that keeps failing.
@@ -41,6 +43,9 @@ type failures struct {
 	latest map[string]failure
 	// The store has throttled every PUT from one of these times to the other.
 	throttledFrom, throttledUntil time.Time
+	// throttledPuts counts those, and scarceAt is when that last came to failingTries or more.
+	throttledPuts int
+	scarceAt      time.Time
 	// heldBack is the latest PUT that has kept being throttled, unless one as large has been stored since.
 	heldBack failure
 }
@@ -66,7 +71,7 @@ func (f *failures) succeeded(r request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if r.verb == "put" {
-		f.throttledUntil = time.Time{}
+		f.throttledUntil, f.throttledPuts = time.Time{}, 0
 		if r.size >= f.heldBack.size {
 			f.heldBack = failure{}
 		}
@@ -94,6 +99,9 @@ func (f *failures) throttled(r request, times int) {
 			f.throttledFrom = now
 		}
 		f.throttledUntil = now
+		if f.throttledPuts++; f.throttledPuts >= failingTries {
+			f.scarceAt = now
+		}
 		if times >= failingTries {
 			f.heldBack = failure{request: r, at: now}
 		}
@@ -109,6 +117,14 @@ func (t *Tier) Starved() string {
 		return ""
 	}
 	return fmt.Sprintf("%v, and has taken no PUT for over %v", bucket.ErrThrottled, starvedAfter)
+}
+
+// PutsAreScarce reports whether the store has lately throttled several of the node's PUTs in a row, of whatever keys.
+func (t *Tier) PutsAreScarce() bool {
+	f := &t.gateway.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.scarceAt) < scarceMemory
 }
 
 // Throttling is how the store has lately been answering SlowDown.
