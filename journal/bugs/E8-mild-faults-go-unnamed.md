@@ -10,6 +10,15 @@
 
 **Fix, for milder routes.** `shoal status` names a node whose quickest pulse takes 250 ms, and twice the typical node's slowest. That moves no shard, so a false name costs only a look.
 
-**What is left.** The lossy link. Such a node costs time, and no answer is wrong. The planner's floor is high on purpose: a node's own flushes fill its link and delay its pulses, and a wrong verdict would move shards just when the bucket has least to spare.
+**Fix, for lossy links.** Each probe carries TCP's counts of the packets that were sent and resent to its peer. `shoal status` names a node if a twentieth are resent between it and several others, while the rest are sound.
+No shard moves for that, since a full link drops packets too.
 
-**Test.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`. The simulated network has no loss short of a cut, so the marked `TestANodeWhoseLinkLosesSomePacketsIsNamed` stands in for it with the delays of retransmissions.
+| Sign | On six real nodes |
+| --- | --- |
+| Echoes that come 150 ms late | It missed a loss of 10%, at which only one echo of all was so late. It also named a sound node on a starved core. |
+| **TCP's counts** | It named the node in 7 of 7 looks at a loss of 10%, and in 1 of 7 at 3%. It named none before the fault or after it. |
+
+**Cost.** Each probe makes a system call for each connection to its peer, and has two more fields, which older nodes skip. That was not timed.
+
+**Tests.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`, `admin.TestOnlyTheNodeWhosePacketsAreSentTwiceIsNamed` and `wire.TestEachPacketIsCountedOnce`.
+The marked test, `TestANodeWhoseLinkLosesSomePacketsIsNamed`, was wrong: its delays came on a beat that no probe ever met. With the same delays in a shuffled order the planner relieves the node, also without this fix.

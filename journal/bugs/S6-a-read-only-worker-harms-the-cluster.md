@@ -12,6 +12,9 @@
 
 **Cost.** A node's running calls may hold 512 MiB more. One more code in the protocol.
 
-**Other hosts.** The last eighth of the readers' budget is kept for hosts that hold under 4 MiB, so one host shuts out no other (`shard.TestAReadOnlyCredentialCannotHoldUpAnotherHost`). That caps nobody while there is room, and costs two atomic additions in each read-only call.
+**Other hosts.** The last eighth of the readers' budget is kept for hosts that hold under 4 MiB, so one host shuts out no other. That caps nobody while there is room, and costs two atomic additions in each read-only call.
 
-**Left.** A program that misuses a read-only credential can still shut out the read-only clients that share its address: `shard.TestAReadOnlyCredentialCannotHoldUpAnother` is expected to fail. Nothing that a caller cannot choose tells those apart.
+**The same address.** Nothing that a caller cannot choose tells such clients apart. So each read-only connection has 12 KiB for each method outside the shared budgets, which fits one small call.
+A neighbour of the offender then makes its calls of each kind one at a time, but is served. By reasoning, a node may hold that much more for each connection and method.
+
+`shard.TestAReadOnlyCredentialCannotHoldUpAnother` covers both, and its neighbour was seen to wait without this fix.

@@ -60,6 +60,18 @@ var budgets = [classes]struct {
 // other, however many connections it opens.
 const modestHost = 4 << 20
 
+// ownRoom is what a reader's connection has for each method outside the shared budgets. It fits one small call, so nobody can
+// shut a reader out, even from the same address.
+const ownRoom = callCost + 4<<10
+
+// shared returns how much of cost, on top of what a connection holds for a method, counts against the shared budgets.
+func (k class) shared(held, cost int64) int64 {
+	if k != readerClass {
+		return cost
+	}
+	return min(cost, max(0, held+cost-ownRoom))
+}
+
 // hostHoldings counts what readers hold, by a hash of their hosts' addresses.
 type hostHoldings [4096]atomic.Int64
 
@@ -78,15 +90,16 @@ func (c *serverConn) charge(s *service, cost int64) bool {
 	if class == readerClass && c.heldByHost.Load() > modestHost {
 		budget.method, budget.server = min(budget.method, budgets[class].method/8*7), budget.server/8*7
 	}
-	if held+cost > budget.connection || !take(&s.held[class], cost, budget.method) {
+	shared := class.shared(held, cost)
+	if held+cost > budget.connection || !take(&s.held[class], shared, budget.method) {
 		return false
 	}
-	if !take(&c.server.held[class], cost, budget.server) {
-		s.held[class].Add(-cost)
+	if !take(&c.server.held[class], shared, budget.server) {
+		s.held[class].Add(-shared)
 		return false
 	}
 	if c.held[s.id] += cost; class == readerClass {
-		c.heldByHost.Add(cost)
+		c.heldByHost.Add(shared)
 	}
 	return true
 }
@@ -94,16 +107,18 @@ func (c *serverConn) charge(s *service, cost int64) bool {
 // refund undoes charge. mu is held.
 func (c *serverConn) refund(s *service, cost int64) {
 	class := classOf(c.from.Role)
-	if c.held[s.id] -= cost; class == readerClass {
-		c.heldByHost.Add(-cost)
+	c.held[s.id] -= cost
+	shared := class.shared(c.held[s.id], cost)
+	if class == readerClass {
+		c.heldByHost.Add(-shared)
 	}
-	s.held[class].Add(-cost)
-	c.server.held[class].Add(-cost)
+	s.held[class].Add(-shared)
+	c.server.held[class].Add(-shared)
 	c.server.waiting.wake()
 }
 
 func take(held *atomic.Int64, cost, limit int64) bool {
-	if held.Add(cost) > limit {
+	if cost > 0 && held.Add(cost) > limit {
 		held.Add(-cost)
 		return false
 	}

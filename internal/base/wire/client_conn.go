@@ -34,6 +34,9 @@ type clientConn struct {
 	established atomic.Bool
 	reassuredAt atomic.Pointer[time.Time] // when the server last said that the handshake or a call waits its turn
 
+	// These are the kernel's counts of packets at the last call of Retransmissions.
+	packetsSent, packetsResent atomic.Uint32
+
 	// link.mu guards these.
 	lastCall callID
 	calls    map[callID]*clientCall

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/base/clock"
 )
 
@@ -21,6 +23,26 @@ func (s *Server) Flow() Flow { return s.flow.read() }
 
 // Flow returns the counts since the client was made.
 func (c *Client) Flow() Flow { return c.flow.read() }
+
+// Retransmissions returns how many packets of data TCP has sent to an address since the last call, and how many were repeats.
+func (c *Client) Retransmissions(addr string) (sent, resent uint32) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, conn := range c.conns {
+		if conn.addr != addr || !conn.established.Load() {
+			continue
+		}
+		if raw := descriptorOf(conn.socket.Conn); raw != nil {
+			_ = raw.Control(func(fd uintptr) { // A closed socket has no counts.
+				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					sent += info.Data_segs_out - conn.packetsSent.Swap(info.Data_segs_out)
+					resent += info.Total_retrans - conn.packetsResent.Swap(info.Total_retrans)
+				}
+			})
+		}
+	}
+	return sent, resent
+}
 
 // Backlog tells whether a call waits behind the bytes of replies, its own among them. Such a call is slow because a link
 // is full, and to repeat it would only add to that.

@@ -60,6 +60,21 @@ func TestEchoOverTCP(t *testing.T) {
 	exerciseEcho(t, l.client(wire.ClientOptions{}), l.addr)
 }
 
+func TestEachPacketIsCountedOnce(t *testing.T) {
+	const calls = 50
+	l := newLoopback(t)
+	client := l.client(wire.ClientOptions{})
+	for range calls {
+		l.write(client, 100)
+	}
+	if sent, resent := client.Retransmissions(l.addr); sent < calls+resent {
+		t.Errorf("%d calls took %d packets, of which %d were repeats", calls, sent, resent)
+	}
+	if again, _ := client.Retransmissions(l.addr); again >= calls {
+		t.Errorf("%d packets were counted again", again)
+	}
+}
+
 var (
 	sampleIno  = ident.NewIno(700, 1<<20)
 	sampleAttr = fsop.Attr{Ino: sampleIno, Mode: 0o100644, Nlink: 1, UID: 1000, GID: 1000, Size: 5 << 20, Allocated: 5 << 20,

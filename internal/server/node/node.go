@@ -239,7 +239,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		Self: boot, Config: n.member.Config, Sync: n.parts.volume.Probe, Echo: n.parts.router.Probe,
 		CacheLatency: n.parts.local.DiskLatency, Bucket: o.Bucket, Random: o.Random, Log: o.Log,
 		Name: o.Name, Ask: n.parts.askTrial, FailingPut: n.parts.tier.FailingPut, ThrottledPut: n.parts.tier.ThrottledPut, Overdue: n.parts.tier.Overdue,
-		Passed: n.parts.tier.RetryOvertaken,
+		Passed: n.parts.tier.RetryOvertaken, Retransmissions: n.parts.peers.Retransmissions,
 	})
 	control.Try.Handle(n.parts.server, n.parts.answerTrial)
 	n.onClose(n.parts.prober.Close)

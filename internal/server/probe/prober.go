@@ -41,6 +41,8 @@ type Options struct {
 	Sync func(done func(error))
 	// Echo sends a large message to another node, which sends one back.
 	Echo func(ctx context.Context, addr string) error
+	// Retransmissions, if set, is as wire.Client.Retransmissions.
+	Retransmissions func(addr string) (sent, resent uint32)
 	// CacheLatency returns what reads of the cache disk have taken since it was last called.
 	CacheLatency func() time.Duration
 	Bucket       bucket.Bucket
@@ -89,6 +91,7 @@ type probe struct {
 	due, began, synced, echoed time.Time
 	cache                      time.Duration
 	peer                       ident.Boot
+	sent, resent               uint32
 }
 
 // Start starts probing.
@@ -181,6 +184,9 @@ func (p *Prober) echo(ctx context.Context, of *probe, peer *config.Node) {
 	err := p.o.Echo(ctx, peer.Addr)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.o.Retransmissions != nil {
+		of.sent, of.resent = p.o.Retransmissions(peer.Addr)
+	}
 	if of.echoed = time.Now(); err != nil {
 		of.echoed = of.began.Add(Timeout)
 	}
@@ -270,7 +276,7 @@ func (p *Prober) Report() (report Report) {
 		if age := now.Sub(done.due); age < Window {
 			sample := Sample{
 				Age: ToMillis(age), Late: between(done.due, done.began), Sync: between(done.began, done.synced),
-				Cache: ToMillis(min(done.cache, Timeout)), Peer: done.peer,
+				Cache: ToMillis(min(done.cache, Timeout)), Peer: done.peer, Sent: done.sent, Resent: done.resent,
 			}
 			if done.peer != 0 {
 				sample.Echo = between(done.began, done.echoed)

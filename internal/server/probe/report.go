@@ -76,6 +76,8 @@ type Sample struct {
 	Cache Millis // what reads of the cache disk were taking
 	Echo  Millis
 	Peer  ident.Boot // that was asked for the echo, or zero
+	// Sent counts the packets to Peer since its last probe, and Resent those of them that were repeats.
+	Sent, Resent uint32
 }
 
 // EchoesFail reports whether each of the last few echoes that have had their time has failed.

@@ -218,8 +218,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sample) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, uint16(z.Age))
 	o = msgp.AppendUint16(o, uint16(z.Late))
 	o = msgp.AppendUint16(o, uint16(z.Sync))
@@ -230,6 +230,8 @@ func (z *Sample) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Peer")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Sent)
+	o = msgp.AppendUint32(o, z.Resent)
 	return
 }
 
@@ -310,6 +312,22 @@ func (z *Sample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sent, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resent, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,7 +342,7 @@ func (z *Sample) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sample) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + z.Peer.Msgsize()
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + z.Peer.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -19,7 +20,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -106,25 +106,33 @@ func TestAReadOnlyCredentialCannotUseUpANodesBudget(t *testing.T) {
 	})
 }
 
+// A client at the hog's address reads a file, and one elsewhere makes a call that is too large for its connection's own room.
 func TestAReadOnlyCredentialCannotHoldUpAnother(t *testing.T) {
-	knownbug.OnRequest(t, "S6")
-	readBesideAHog(t, "reader")
+	besideAHog(t, func(ctx context.Context, w world, writer *fsclient.Client, ino ident.Ino) error {
+		w.write(writer, ino, 0, []byte("texture"))
+		neighbour, err := fsclient.Dial(ctx, fsclient.Options{
+			Addrs: w.Addrs(), Credential: w.Credential(creds.ReadOnly), Network: w.Net.Host("reader"), Clock: w.Clock("reader"), CacheBytes: 8 << 20,
+		})
+		if err != nil {
+			return err
+		}
+		defer neighbour.Close()
+		_, err = neighbour.Open(ino).Read(ctx, make([]byte, 7), 0)
+		return errors.Join(err, w.testLockFrom(ctx, "reader", ino, 0), w.testLockFrom(ctx, "elsewhere", ino, 512<<10))
+	})
 }
 
-func TestAReadOnlyCredentialCannotHoldUpAnotherHost(t *testing.T) { readBesideAHog(t, "elsewhere") }
-
-func readBesideAHog(t *testing.T, host string) {
-	besideAHog(t, func(ctx context.Context, w world, _ *fsclient.Client, ino ident.Ino) error {
-		_, owner := w.bare()
-		other := wire.NewClient(wire.ClientOptions{Network: w.Net.Host(host), Credential: w.Credential(creds.ReadOnly), Name: "other"})
-		defer other.Close()
-		test := fsop.TestLockRequest{Ino: ino, Lock: fsop.Lock{Flock: true, Type: fsop.Shared}}
-		for ; ; time.Sleep(100 * time.Millisecond) {
-			if _, _, err := fsop.TestLock.Call(ctx, other, owner, &test); err == nil || ctx.Err() != nil {
-				return err
-			}
+// testLockFrom repeats a read-only call until it is answered.
+func (w world) testLockFrom(ctx context.Context, host string, ino ident.Ino, padding int) error {
+	_, owner := w.bare()
+	other := wire.NewClient(wire.ClientOptions{Network: w.Net.Host(host), Credential: w.Credential(creds.ReadOnly), Name: "other"})
+	defer other.Close()
+	test := fsop.TestLockRequest{Ino: ino, Lock: fsop.Lock{Flock: true, Type: fsop.Shared}}
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		if _, _, err := fsop.TestLock.Call(ctx, other, owner, &test, make([]byte, padding)); err == nil || ctx.Err() != nil {
+			return err
 		}
-	})
+	}
 }
 
 // besideAHog demands that a call succeeds at once, while read-only connections hold all of a node's budget that they can.
