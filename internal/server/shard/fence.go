@@ -95,6 +95,9 @@ func FenceDeletes(b bucket.Bucket) bucket.Bucket { return fencedBucket{b} }
 
 type fencedBucket struct{ bucket.Bucket }
 
+// Class is for bucket.ClassOf.
+func (b fencedBucket) Class() bucket.Class { return bucket.ClassOf(b.Bucket) }
+
 func (b fencedBucket) Delete(ctx context.Context, keys []string) error {
 	if check, fenced := ctx.Value(fenceKey{}).(func(context.Context) error); fenced {
 		if err := check(ctx); err != nil {
