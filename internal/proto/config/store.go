@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -92,6 +94,7 @@ func (s *Store) Load(ctx context.Context) (Stored, error) { return s.Reload(ctx,
 
 // Reload is Load, but spares the decoding if the bucket still has the same object as the caller.
 func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
+	readsOf := map[uint64]int{} // by the hash of each body that has failed its check
 	for try := 1; ; try++ {
 		object, etag, err := s.Get(ctx, Key)
 		if errors.Is(err, bucket.ErrNotFound) {
@@ -107,7 +110,8 @@ func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
 		if err == nil {
 			return Stored{Config: c, ETag: etag, older: object[len(magic)] < level.Oldest.Number()}, nil
 		}
-		if try == requestTries { // so the damage was not done in transit
+		body := xxh3.Hash(object) // Damage in transit differs from one read to the next.
+		if readsOf[body]++; readsOf[body] == requestTries || try == requestTries*requestTries {
 			return Stored{}, err
 		}
 	}

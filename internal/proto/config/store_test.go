@@ -277,3 +277,15 @@ func TestALostRaceIsNotTakenForAnEarlierWriteOfTheSameID(t *testing.T) {
 		t.Errorf("the loser's commit gives %v", err)
 	}
 }
+
+func TestGarbledRepliesAreNotTakenForADamagedConfiguration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, store, _ := formatted(t, 2)
+		b.SetOptions(bucket.MemoryOptions{Seed: 1, CorruptBodies: 0.3})
+		for range 2000 {
+			if _, err := store.Load(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
