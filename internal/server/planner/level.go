@@ -18,7 +18,8 @@ func (p *plan) followUpgrade(now time.Time) {
 			n.Knows, p.changed = n.report.Knows, true
 		}
 	}
-	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current { // An earlier release has set it, for its own level.
+	// An earlier release may have set it for its own level, unless the tree has that already. Its commands drop FinalizeTo.
+	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current && p.Level < level.Current-1 {
 		p.FinalizeAt, p.changed = 0, true
 	}
 	if p.FinalizingIsDue(now) {

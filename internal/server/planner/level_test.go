@@ -137,8 +137,17 @@ func TestAnOldJoinCallsOffAScheduledFinalizing(t *testing.T) {
 func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()
-	m.c.FinalizeAt = 1
+	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Current-2, level.Current-2, 1
 	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
 		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
+	}
+}
+
+func TestACommandOfThePreviousReleaseCallsOffNoFinalizing(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Current-1, level.Current-1, 1 // It has dropped FinalizeTo.
+	if m.run(time.Second); m.c.FinalizeAt != 1 {
+		t.Errorf("the time is %d", m.c.FinalizeAt)
 	}
 }
