@@ -59,7 +59,7 @@ type Status struct {
 	// Parked lists those of an autoscaler.
 	Parked []ident.NodeName `json:"parked"`
 	// Awaited lists the names that are neither among the nodes nor drained, and whose machines may run: they have been
-	// started, or were down for so long that they are forgotten.
+	// started, have left in a stop or on a signal, or were down for so long that they are forgotten.
 	Awaited []ident.NodeName `json:"awaited,omitempty"`
 	// Claimed has the place of the autoscaler that is terminating a drained name's machine, or was when it was killed.
 	Claimed map[ident.NodeName]string `json:"claimed,omitempty"`
@@ -256,7 +256,7 @@ func (s *sight) uncountedShards() (count int) {
 }
 
 func (s *sight) awaited() []ident.NodeName {
-	return slices.DeleteFunc(slices.Clone(s.Booting), func(name ident.NodeName) bool {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Booting, s.Left)))), func(name ident.NodeName) bool {
 		return s.NodeByName(name) != nil || slices.Contains(s.Barred, name)
 	})
 }

@@ -17,14 +17,35 @@ import (
 
 // The cluster lists such a machine as it does one that has been down for so long that it is forgotten.
 func TestASurplusMachineIsStoppedThoughItsNodeIsNotInTheCluster(t *testing.T) {
+	wantCalls(t, 3, func(context.Context, *simcluster.Cluster) error { return nil }, []int{4, 4, 3, 3, 3, 4, 4}, "start n3", "stop n3", "start n3")
+}
+
+func TestASurplusMachineWhoseNodeLeftInAStopIsStopped(t *testing.T) {
+	wantCalls(t, 4, func(ctx context.Context, c *simcluster.Cluster) error {
+		if err := errors.Join(c.Stop(ctx), admin.ResumeFromBucket(ctx, c.Bucket)); err != nil {
+			return err
+		}
+		for _, name := range []simcluster.Target{"n0", "n1", "n2"} {
+			c.Start(name)
+		}
+		return c.AwaitSettled(ctx)
+	}, []int{3, 3, 3, 3}, "stop n3")
+}
+
+// wantCalls prepares a cluster, and has a new fleet take each size in turn. Its scripts do nothing.
+func wantCalls(t *testing.T, nodes int, prepare func(context.Context, *simcluster.Cluster) error, sizes []int, want ...string) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 		defer cancel()
-		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1})
+		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: nodes, Shards: 1})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer cluster.Close()
+		if err := prepare(ctx, cluster); err != nil {
+			t.Fatal(err)
+		}
 		var calls []string
 		note := func(verb string) autoscale.Hook {
 			return func(_ context.Context, name ident.NodeName, _ ident.Zone) error {
@@ -37,7 +58,7 @@ func TestASurplusMachineIsStoppedThoughItsNodeIsNotInTheCluster(t *testing.T) {
 			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: time.Hour, Log: slog.New(slog.DiscardHandler), Place: "here",
 			Expect: operator.Expect, Drain: operator.Park, Claim: operator.Claim, Release: operator.Release, Start: note("start"), Stop: note("stop"),
 		}
-		for _, size := range []int{4, 4, 3, 3, 3, 4, 4} {
+		for _, size := range sizes {
 			time.Sleep(2 * time.Second)
 			status, err := operator.Status(ctx)
 			if err == nil {
@@ -47,7 +68,7 @@ func TestASurplusMachineIsStoppedThoughItsNodeIsNotInTheCluster(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if !slices.Equal(calls, []string{"start n3", "stop n3", "start n3"}) {
+		if !slices.Equal(calls, want) {
 			t.Errorf("the calls were %q", calls)
 		}
 	})
