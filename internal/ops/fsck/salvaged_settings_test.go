@@ -37,3 +37,20 @@ func TestASalvageWithoutTheConfigurationKeepsTheSettings(t *testing.T) {
 		})
 	}
 }
+
+func TestASalvageWithoutTheConfigurationBringsBackNoDeletedSnapshot(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "frame", 100)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "leak", nil))
+		w.must(w.Admin().CreateSnapshot(w.ctx, "kept", nil))
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.must(w.Admin().DeleteSnapshots(w.ctx, []ident.Epoch{w.config().Snapshots.Named("leak").Number}, nil))
+		time.Sleep(2 * watermark.Every)
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		if kept := w.config().Snapshots.Kept; len(kept) != 1 || kept[0].Name != "kept" || kept[0].Incomplete {
+			w.Errorf("the snapshots are %+v", kept)
+		}
+	})
+}

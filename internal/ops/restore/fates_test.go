@@ -22,12 +22,12 @@ var (
 	// keptAlways outlasts both kinds of restore, and a salvage without the configuration.
 	keptAlways = strings.Fields("Level Offered Policy.Slowings Policy.ACLs Policy.Audit Snapshots.Schedule")
 	// keptWithMarks outlasts all but a restore from a backup, which has no snapshots.
-	keptWithMarks = strings.Fields("Snapshots.Kept Snapshots.Freed")
+	keptWithMarks = strings.Fields("Snapshots.Kept Snapshots.Freed Snapshots.Dropped Snapshots.Drops")
 	// keptInPlace concerns this tree's credentials, machines or backups, and so outlasts only a salvage.
 	keptInPlace = strings.Fields("Cluster Revoked Evicted Barred Parked Claims Snapshots.BackedUp")
 	// madeAnew describes a run of the cluster.
 	madeAnew = strings.Fields(`CacheID Epoch Nodes Shards Lost Run StopAttempt Tallies Departed Left Writes Changed Bereft Booting Lives Held LivesSince
-		Unrepaired LivesForgotten Begun Unused FinalizeAt FinalizeTo Snapshots.Attempt Snapshots.Dropped Snapshots.Drops`)
+		Unrepaired LivesForgotten Begun Unused FinalizeAt FinalizeTo Snapshots.Attempt`)
 )
 
 // fieldsOf prints each field of a configuration, and each of its snapshots' and its policy's.

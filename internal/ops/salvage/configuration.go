@@ -146,8 +146,8 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)}, Changed: slices.Repeat([]ident.Epoch{epoch}, shards),
 	}
 	c.Policy = config.Policy{Slowings: p.ledger.Slowings, ACLs: p.ledger.ACLs, Audit: p.ledger.Audit}
-	// The marks say which snapshots there are.
-	c.Snapshots = config.Snapshots{Schedule: p.ledger.Snapshots.Schedule, Freed: p.ledger.Snapshots.Freed, BackedUp: p.ledger.Snapshots.BackedUp}
+	c.Snapshots = p.ledger.Snapshots
+	c.Snapshots.Kept, c.Snapshots.Attempt = nil, 0 // The marks say which snapshots there are, of those that have not been deleted.
 	if !c.Policy.Equal(new(config.Policy)) || len(c.Snapshots.Schedule) > 0 {
 		c.Level = level.Policies.Level // No lower level has a policy.
 	}
