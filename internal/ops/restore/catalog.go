@@ -172,7 +172,8 @@ func (v *vault) backups(ctx context.Context) ([]string, error) {
 }
 
 // redate finds a name that no other snapshot has had, and returns the catalog that has it if the backup is repeated. The newest
-// snapshot's name sorts last, though the clock of an earlier one's node may have been ahead.
+// snapshot's name sorts last, though the clock of an earlier one's node may have been ahead. A backup from before an upgrade
+// is never repeated, since the previous release could not run the repeat.
 func (v *vault) redate(ctx context.Context, c *catalog, retired []string) (former *catalog, _ error) {
 	names, err := v.backups(ctx)
 	if err != nil {
@@ -197,7 +198,7 @@ func (v *vault) redate(ctx context.Context, c *catalog, retired []string) (forme
 		}
 		if former, err = v.read(ctx, keptPrefix+c.name()); errors.Is(err, bucket.ErrNotFound) {
 			return nil, nil
-		} else if err != nil || former.Snapshot == c.Snapshot {
+		} else if err != nil || former.Snapshot == c.Snapshot && former.Level == c.Level {
 			return former, err
 		}
 	}

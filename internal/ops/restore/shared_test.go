@@ -11,6 +11,8 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/restore"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -257,4 +259,20 @@ func TestBackupsNeedToTakeTurns(t *testing.T) {
 	if _, damaged := errors.AsType[restore.DamagedError](overtake()); !damaged {
 		t.Error("nothing went wrong without the rule")
 	}
+}
+
+func TestARepeatAfterAnUpgradeLeavesTheWayBack(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: level.Current - 1}, func(s *site) {
+		s.saveFrame("frame").Close()
+		s.ok(s.Admin().CreateSnapshot(s.ctx, "before", nil))
+		o := restore.BackupOptions{Target: s.NewBucket(), Snapshot: "before", Verify: true}
+		old := s.mustBackUp(o)
+		s.ok(s.Finalize(s.ctx))
+		s.mustBackUp(o)
+		must(restore.Prune(s.ctx, o.Target, 2, s.mustBackUp(o)))
+		must(s.tryRestore(o.Target, old))
+		if restored := must(admin.Config(s.ctx, s.target)).Level; restored != level.Current-1 {
+			s.Errorf("the backup from before the upgrade has level %v", restored)
+		}
+	})
 }

@@ -173,7 +173,7 @@ func (t *turn) noteFaulty(ctx context.Context, key string) error {
 	return t.update(ctx, func(s *turnState) { s.Faulty = append(s.Faulty, key) })
 }
 
-// commit makes a backup exist. It replaces any earlier one of the same snapshot.
+// commit makes a backup exist. It replaces any earlier one of the same snapshot and level.
 func (v *vault) commit(ctx context.Context, t *turn, c *catalog) error {
 	former, err := v.redate(ctx, c, slices.Concat(t.state.Retired, t.state.Freed))
 	if err == nil {

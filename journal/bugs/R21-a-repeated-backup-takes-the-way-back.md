@@ -1,0 +1,13 @@
+# R21: a repeated backup takes away the way back from an upgrade
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** An operator backed up a named snapshot, finalized the upgrade, and repeated the backup with `--verify`. It kept its name, but had the new level, so nodes of 0.4.0 refused its restore.
+
+**Cause.** A repeat stores the shards' present checkpoints, and replaced any catalog of the same snapshot.
+
+**Fix.** It replaces only a catalog of the same level, and otherwise takes the next free name. We passed over a refusal, since that would also bar the mending of the old backup's packs.
+
+**Cost.** From the code: one more catalog and its metadata, which counts towards `--keep`.
+
+**Test.** `restore.TestARepeatAfterAnUpgradeLeavesTheWayBack`, seen to fail without the fix.
