@@ -35,3 +35,10 @@ Disasters also ran, 50 of each of the four kinds. All 200 passed on d723e9e1, an
 | 302425 | A call took 10.1 s through SlowDowns. | Checkpoints of tiny runs are slow, which is [T23](bugs/T23-a-backup-waits-for-requests-in-turn.md). |
 | 311340, 311440, 311916 | Changes took 11 to 18 s, and up to 51 s in a repeat. | It looks like T23, but that is not proven. Each has one shard, runs of 4 KiB and room for at most 12 patches. Sampled changes waited for room or for cold metadata. In each, the first stall came while the spot nodes had vanished, and we do not know whether that matters. |
 | 304302 | One shard got no new owner during an outage of the bucket. | It was not traced. The outage directly followed 14 s of SlowDowns, and the owner crashed 3.6 s into it. |
+
+## Sweeps after the fixes of 0.4.0's bugs
+
+| Seed | What showed | What was wrong |
+| --- | --- | --- |
+| 701547 | A starting node exited. | The system. [B37](bugs/B37-garbled-replies-end-a-starting-node.md) is fixed. |
+| disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write and whose time is that of its start. |

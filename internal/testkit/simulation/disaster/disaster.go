@@ -100,6 +100,8 @@ type run struct {
 	// outageBegan is when that outage, and those that ran into it, began. It is zero if the first was a start.
 	outageBegan time.Time
 	cutOff      []ident.NodeName // at any time
+	// marking has the shards whose writers the last salvage has left to mark a file as short, which they do as the shard starts.
+	marking map[ident.Shard]*change
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
 	listed  int      // damaged files, so far
@@ -271,13 +273,17 @@ func (r *run) disaster() error {
 	if err != nil {
 		return err
 	}
+	started := time.Now()
 	r.Start(simcluster.AllNodes)
 	if err := r.AwaitSettled(r.ctx); err != nil {
 		return err
 	}
 	served := time.Now()
 	err = errors.Join(r.judge(j, files), j.tightness(struck))
-	r.lastOutage, r.outageBegan = served, time.Time{}
+	r.lastOutage, r.outageBegan, r.marking = served, time.Time{}, map[ident.Shard]*change{}
+	for _, shard := range j.withShortFiles {
+		r.marking[shard] = &change{began: started, acked: served.Add(watermark.Every)}
+	}
 	return err
 }
 

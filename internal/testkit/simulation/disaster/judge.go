@@ -85,6 +85,8 @@ type judgement struct {
 	journaled  map[ident.Shard]time.Time
 	damaged    map[ident.Ino]bool
 	oldestLost map[ident.Shard]time.Time
+	// withShortFiles has the shard of each file that has lost an acknowledged write.
+	withShortFiles []ident.Shard
 	// withoutWatermarks leaves only the checkpoints to give bounds, which must be true but need not be close.
 	withoutWatermarks bool
 }
@@ -178,6 +180,9 @@ func (j *judgement) writes(f *file, c contents) error {
 	for _, w := range all {
 		if !c.holds(w) {
 			failures, missing = append(failures, j.lost(f, &w.change, f.ino.Shard())), true
+			if !w.acked.IsZero() {
+				j.withShortFiles = append(j.withShortFiles, f.ino.Shard())
+			}
 		} else if missing {
 			asItOnceWas = false
 		}
@@ -207,6 +212,9 @@ func (j *judgement) tightness(struck time.Time) error {
 		struck = j.outageBegan
 	}
 	for shard, bound := range j.bounds {
+		if mark := j.marking[shard]; mark != nil && bound.After(mark.began) && bound.Before(mark.acked) {
+			j.noteLost(shard, mark)
+		}
 		oldest := earliest(j.oldestLost[shard], struck)
 		if _, lost := j.oldestLost[shard]; !lost && j.justAfterOutage(struck) {
 			oldest = struck.Add(-clock.LeaseTerm) // it may have been waiting out its last owner's lease
