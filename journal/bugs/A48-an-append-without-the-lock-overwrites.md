@@ -17,6 +17,19 @@ So the ledger has the wide range too, if the write is replayed. To keep each pas
 **Cost.** Before it narrows the range, the mount makes sure that no worker has an earlier request in hand, which reads two files of `/proc` for each idle worker. A lone writer's writes are spared that.
 A truncation, an allocation and a write that follows another mount's change of the size pay it. This was reasoned, and not timed.
 
-**Left.** With 8,192 background requests under way, the kernel can hold a write back until after a later request. The mount cannot know of that write. This is reasoned only.
-
 **Test.** `mount.TestAWriteThatHasLetGoOfTheLockKeepsItsOldEnd` stages the same request with no lock, and overwrites in each of its four cases without the fix.
+
+## A write that the kernel holds back
+
+With 8,192 background requests under way, the kernel holds further ones back (`flush_bg_queue` in `fs/fuse/dev.c`). A caller usually waits before that, with the inode's lock. But if two take the last place at once, one write is queued and lets go of the lock.
+The first fix named this gap by reasoning. A fixer, a model, then staged it with 8,191 waiting writes and two racing threads. In the fifth try a write was held back, and it overwrote another mount's confirmed bytes.
+
+**Fix.** The range is narrowed only for a request that is known to have overtaken nothing (`fusedev/backlog.go`). Whenever the kernel's queue is seen empty, each request under way has a worker. The limit then cannot be reached until enough others have come, and ids count those.
+The look for earlier writes no longer goes by their ids, since one that was held back can have a later id.
+
+**Passed over**, by reasoning. The highest limit, 65,535, would only move the gap. To need an empty queue at each narrowing would refuse writes on any busy mount.
+
+**Cost.** The mount polls the device once in 256 requests, and after each one until it has seen the queue empty. If that takes 8,192 requests, the range of a file that another mount has resized stays wide, and unseen writes inside it get EINTR meanwhile.
+A lone writer's truncation or allocation now needs no look for earlier writes. None of this was timed. A limit that an operator has lowered under `/sys/fs/fuse/connections` is not seen.
+
+**Test.** `TestAWriteThatTheKernelHoldsBackKeepsItsOldEnd` shows the loss without the fix. It needs two free processors, and so is among the costly tests. `TestAnOldEndStaysInDoubtWhileTheKernelMayHoldAWriteBack` needs no race, and fails without the fix too.

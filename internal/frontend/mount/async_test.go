@@ -46,6 +46,25 @@ func resultOf(result int64) (int, error) {
 // aioContexts keeps those that are idle, since ending one takes tens of milliseconds.
 var aioContexts = make(chan uintptr, 64)
 
+// aioBlock is iocb of linux/aio_abi.h.
+type aioBlock struct {
+	_             uint64
+	_, flags      uint32
+	opcode, _     uint16
+	fd            uint32
+	buffer        unsafe.Pointer
+	count, offset int64
+	_             [2]uint64
+}
+
+func aioBlockOf(call asyncCall) *aioBlock {
+	block := &aioBlock{flags: call.flags, opcode: 1, fd: uint32(call.fd), buffer: unsafe.Pointer(&call.buffer[0]), count: int64(len(call.buffer)), offset: call.offset}
+	if call.read {
+		block.opcode = 0
+	}
+	return block
+}
+
 func submitAIO(call asyncCall) (func() (int, error), error) {
 	var context uintptr
 	select {
@@ -55,18 +74,7 @@ func submitAIO(call asyncCall) (func() (int, error), error) {
 			return nil, errno
 		}
 	}
-	block := &struct {
-		_             uint64
-		_, flags      uint32
-		opcode, _     uint16
-		fd            uint32
-		buffer        unsafe.Pointer
-		count, offset int64
-		_             [2]uint64
-	}{flags: call.flags, opcode: 1, fd: uint32(call.fd), buffer: unsafe.Pointer(&call.buffer[0]), count: int64(len(call.buffer)), offset: call.offset}
-	if call.read {
-		block.opcode = 0
-	}
+	block := aioBlockOf(call)
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
 		return nil, errno
 	}

@@ -165,14 +165,19 @@ func (r *Request) AwaitEarlierPieces() error {
 	return nil
 }
 
-// AwaitEarlierWrites returns once each write to the request's node that the kernel sent before it, at a matching offset, has been
-// made or is over. If ctx ends first, it fails.
+// AwaitEarlierWrites is for a request that has the inode's lock. It returns once each other write to its node at a matching offset has
+// been made or is over. One that the kernel has held back can have a later id. If ctx ends first, it fails.
 func (r *Request) AwaitEarlierWrites(ctx context.Context, matches func(offset uint64) bool) error {
+	for !r.isInOrder() {
+		if clock.Sleep(ctx, lookAgainAfter) != nil {
+			return unix.EINTR
+		}
+	}
 	if err := r.conn.awaitArrivals(r.ctx); err != nil {
 		return err
 	}
 	for r.conn.find(func(s *serving) bool {
-		return s.write != directWrite{} && s.node == r.Node() && s.unique < r.Unique && !s.made && matches(s.write.offset)
+		return s.write != directWrite{} && s.node == r.Node() && s.unique != r.Unique && !s.made && matches(s.write.offset)
 	}) != nil {
 		if clock.Sleep(ctx, lookAgainAfter) != nil {
 			return unix.EINTR

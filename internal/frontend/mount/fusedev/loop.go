@@ -81,6 +81,8 @@ type Conn struct {
 	retiring, silenced atomic.Bool
 	workers            sync.WaitGroup
 	newest             newestWrites
+	// No request with an id below inOrderUntil has overtaken one that is still unread. The request lookedAt last renewed that.
+	inOrderUntil, lookedAt atomic.Uint64
 
 	mu       sync.Mutex
 	requests map[*Request]struct{} // one for each worker
@@ -150,6 +152,7 @@ func (c *Conn) work(r *Request) error {
 			c.addWorker()
 			c.spareUntil.Store(min(max(c.spareUntil.Load(), id)+spareFor, id+(maxIdleWorkers-minIdleWorkers)*spareFor))
 		}
+		c.watchBacklog(r.Unique)
 		c.dispatch(r)
 		r.releaseBuffer()
 		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+spare, maxIdleWorkers) {
