@@ -14,6 +14,8 @@ contents:
   - { src: /usr/bin/shoal, dst: /usr/sbin/mount.shoal, type: symlink, packager: rpm }
   - { src: /usr/bin/shoal, dst: /usr/lib/systemd/system-generators/shoal-fstab-generator, type: symlink }
   - { src: packaging/*.service, dst: /usr/lib/systemd/system/ }
+  - { src: packaging/fuse.modules, dst: /usr/lib/modules-load.d/shoal.conf }
+  - { src: packaging/fuse.sysctl, dst: /usr/lib/sysctl.d/50-shoal.conf }
   - { dst: /etc/shoal, type: dir }
   - { src: packaging/*.env, dst: /etc/shoal/, type: config|noreplace, file_info: { mode: 0o600 } }
   - { src: dist/stage/completion.bash, dst: /usr/share/bash-completion/completions/shoal }

@@ -14,6 +14,10 @@
 
 **What was passed over**, by reasoning. The second piece of an asynchronous write can be handled first, so every small unseen write would have to wait until all earlier requests had been looked at. A read's second piece cannot be told from a new call: the version of the first would be stale for a new call, and an error would end the old one short, which programs take for the end of the file.
 
-**Larger requests** have not been tried. From Linux 6.13 a request could hold all the pages of a call of 1 MiB, but only if `fs.fuse.max_pages_limit` is raised from 256. That is the whole machine's setting, and we had no virtual machine with such a kernel.
+**Larger requests** fix it from Linux 6.13. The mount asks for 2,304 pages in a request, which hold any call of 1 MiB in 1,024 parts. The kernel grants no more than `fs.fuse.max_pages_limit`, so the package raises that from 256 at each boot.
+It is the whole machine's setting, and lets every FUSE server there ask for as much. A mount keeps the number that it began with, also through a remount. The cost was not timed.
 
-**Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep` is marked as expected to fail. The way round is aligned buffers, and at most 256 pages in a call.
+This ran in an emulated guest with Linux 7.3. With the limit at 256, the marked test tore within two changes in three runs of four. With the package's setting, none of 90 changes tore in seven runs.
+An eighth run timed out while other tests had the guest's processors, and the mount said that a node did not answer. The cause was not proven. Only an unaligned write was tried, and no read or vector.
+
+**Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep` is marked as expected to fail. `TestAnUnalignedWriteThroughIOUringIsOneStepWithLargeRequests` runs where the limit has been raised. The way round is aligned buffers, and at most 256 pages in a call.

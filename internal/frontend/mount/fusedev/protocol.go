@@ -73,6 +73,9 @@ const RootID NodeID = fuse.FUSE_ROOT_ID
 const (
 	// MaxIO is the most data in one request or reply.
 	MaxIO = 1 << 20
+	// maxPages makes one request of any call of MaxIO bytes, whose 1,024 parts may each begin and end inside a page. The kernel grants
+	// no more than fs.fuse.max_pages_limit, which is 256 unless it has been raised.
+	maxPages = MaxIO/4096 + 2*1024
 
 	oldestMinor = 33 // Linux 5.11: the first with HANDLE_KILLPRIV_V2
 	newestMinor = 39
@@ -112,7 +115,7 @@ func (c *Conn) handshake(wanted uint64) error {
 	r.Reply(Bytes(&fuse.InitOut{
 		Major: 7, Minor: min(in.Minor, newestMinor), Flags: uint32(flags), Flags2: uint32(flags >> 32),
 		MaxReadAhead: in.MaxReadAhead, MaxBackground: maxBackground, CongestionThreshold: maxBackground * 3 / 4,
-		MaxWrite: MaxIO, MaxPages: MaxIO / 4096, TimeGran: 1,
+		MaxWrite: MaxIO, MaxPages: maxPages, TimeGran: 1,
 		MaxStackDepth: 1, // this counts only with CAP_PASSTHROUGH, and leaves room for one overlayfs on top
 	}))
 	return nil
