@@ -1,0 +1,15 @@
+# M37: a page fault in a growing file never ended over a slow link
+
+**Found by** a tester, a model.
+
+**How it showed.** One worker appended to a log, and another touched its last byte through a mapping. That fault took 20 to 26 s, often until the writer stopped. It took only a busy link of 1 Gbit/s, or 60 ms between zones. Release 0.4.0 has it too.
+
+**Cause.** Each append revokes the lease on the pages. A fill got 100 ms to end, and then had to read again, with no bound.
+
+**Fix.** A fill's grace doubles each time that it has read in vain, up to 800 ms, but only while its lease lasts. After three such reads a fill of several pages is refused, so that the kernel asks for just the page that it needs.
+The tester's case then had a longest fault of 3.7 s on the busy link, 3.9 s with 120 ms between zones, and 1.1 s at 4 MiB/s. Each figure is from one run.
+
+**Cost.** A change can wait for a slow reader's fill for 800 ms, where it waited for 100. In that case the writer made 461 appends in 25 s, against 657 in the tester's run without the fix. After a refusal, those pages come one by one.
+By reasoning, a fault can still starve while every read of a single page takes over 800 ms.
+
+**Test.** `mount.TestASlowFillOfABusyLogEnds`. Without the fix, both of its cases end only once the appends have.
