@@ -75,6 +75,32 @@ func TestASlowedUserHoldsUpNobodyInItsFolder(t *testing.T) {
 	must(t, <-made)
 }
 
+func TestASlowedUserIsSlowedInEachFolderThatItHasListed(t *testing.T) {
+	needRoot(t)
+	_, a := twoMounts(t)
+	const folders = 8
+	must(t, mkdirsIn(a, folders))
+	for i := range folders {
+		must(t, os.Chmod(a.path(fmt.Sprint(i)), 0o777))
+	}
+	a.slow(20077)
+	time.Sleep(2 * time.Second) // Root's calls shield the folders for so long.
+	var took time.Duration
+	must(t, as(20077, 20077, nil, func() (err error) {
+		for i := 0; i < folders && err == nil; i++ {
+			_, err = os.ReadDir(a.path(fmt.Sprint(i)))
+			time.Sleep(10 * time.Millisecond) // The kernel sends the release in the background.
+			began := time.Now()
+			err = errors.Join(err, os.Mkdir(a.path(fmt.Sprint(i, "/new")), 0o755))
+			took += time.Since(began)
+		}
+		return err
+	}))
+	if took < time.Second {
+		t.Errorf("at 2 calls a second, %d folders were made in %v", folders, took)
+	}
+}
+
 func mkdirsIn(f folder, count int) (err error) {
 	for i := 0; i < count && err == nil; i++ {
 		err = os.Mkdir(f.path(fmt.Sprint(i)), 0o755)
