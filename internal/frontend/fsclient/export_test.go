@@ -23,3 +23,10 @@ func (c *Client) OwnerOf(ino ident.Ino) string {
 	serving, _ := c.router.Table().Owners(ino.Shard())
 	return serving
 }
+
+// BeforeListingToPublish has MakeImmutableWhenReadOnly call a function before it lists a folder, until the result is called.
+func BeforeListingToPublish(hook func(folder ident.Ino)) (restore func()) {
+	was := testHookListing
+	testHookListing = hook
+	return func() { testHookListing = was }
+}

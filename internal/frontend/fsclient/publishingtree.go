@@ -25,8 +25,11 @@ import (
 // mostPasses also bounds the tries for one name.
 const mostPasses = 32
 
-// mostRelistings bounds the passes that are made only because an owner has forgotten its arrivals.
+// mostRelistings bounds the passes that are made only because a folder has changed, while no owner tells of arrivals.
 const mostRelistings = 3
+
+// testHookListing lets a test move things just before a folder is listed.
+var testHookListing = func(ident.Ino) {}
 
 // MakeImmutableWhenReadOnly gives fsop.WhenReadOnly to a tree, as MakeImmutable gives the rest. It fails with EAGAIN if it
 // cannot keep up with renames.
@@ -105,6 +108,7 @@ func (p *publishing) visit(ctx context.Context, at listed) (list bool, _ error) 
 		case err != nil:
 			return false, err
 		case attr.IsDir():
+			testHookListing(at.Ino)
 			return p.enter(&walkedFolder{at.Ino, at.path, attr.DataVersion}), nil
 		default:
 			return false, p.countLink(ctx, at.dir, &attr)
@@ -173,7 +177,10 @@ func (p *publishing) catchUp(ctx context.Context) error {
 			for _, ino := range found.made {
 				isNew[ino] = true
 			}
-			next, again = nil, again || found.forgotten && pass < mostRelistings
+			next, again = nil, again || found.deserted && (p.knowsArrivals() || pass < mostRelistings)
+			if p.knowsArrivals() {
+				found.arrived, found.relisted = append(found.arrived, found.relisted...), nil
+			}
 			for _, at := range found.arrived {
 				switch {
 				case p.hasEntered(at.Ino), asked[at.Ino]:
@@ -202,7 +209,7 @@ func (p *publishing) catchUp(ctx context.Context) error {
 type newcomers struct {
 	arrived, relisted []listed
 	made              []ident.Ino
-	forgotten         bool
+	deserted          bool // It is set if one may have left before the relisting.
 }
 
 func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found newcomers, _ error) {
@@ -213,7 +220,7 @@ func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found
 			now, err := p.arrivals(ctx, f)
 			var all []fsop.DirEntry
 			if err == nil && now.Forgotten {
-				_, all, err = p.client.Bulk(0).List(ctx, f.ino)
+				all, now.Deserted, err = p.relist(ctx, f)
 			}
 			if errors.Is(err, syscall.ESTALE) {
 				return nil
@@ -222,7 +229,7 @@ func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found
 			}
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			f.since, found.forgotten = now.Attr.DataVersion, found.forgotten || now.Forgotten
+			f.since, found.deserted = now.Attr.DataVersion, found.deserted || now.Forgotten && now.Deserted
 			found.relisted = append(found.relisted, f.subfolders(all)...)
 			found.arrived, found.made = append(found.arrived, f.subfolders(now.Entries)...), append(found.made, now.Made...)
 			return nil
@@ -230,6 +237,19 @@ func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found
 	}
 	err := asks.Wait()
 	return found, err
+}
+
+func (p *publishing) knowsArrivals() bool { return level.GuardedJobs.Open(p.client.Level()) }
+
+// relist also reports whether a subfolder may have left between the folder's last pass and the end of the listing.
+func (p *publishing) relist(ctx context.Context, f *walkedFolder) (_ []fsop.DirEntry, deserted bool, _ error) {
+	testHookListing(f.ino)
+	_, all, err := p.client.Bulk(0).List(ctx, f.ino)
+	if err != nil || !p.knowsArrivals() {
+		return all, true, err
+	}
+	after, err := p.arrivals(ctx, f)
+	return all, err == nil && after.Deserted, err
 }
 
 func (f *walkedFolder) subfolders(entries []fsop.DirEntry) (all []listed) {
@@ -242,7 +262,7 @@ func (f *walkedFolder) subfolders(entries []fsop.DirEntry) (all []listed) {
 }
 
 func (p *publishing) arrivals(ctx context.Context, f *walkedFolder) (*treejob.ArrivalsReply, error) {
-	if level.GuardedJobs.Open(p.client.Level()) {
+	if p.knowsArrivals() {
 		return p.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: f.ino, Since: f.since})
 	}
 	now, err := p.stat(ctx, f.ino)

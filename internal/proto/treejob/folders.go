@@ -56,4 +56,6 @@ type ArrivalsReply struct {
 	Named ident.Pos
 	// KnownFor goes with Forgotten. For at least so long no subfolder has left, and nothing has arrived that Entries lacks.
 	KnownFor time.Duration
+	// Deserted goes with Forgotten too. It is set if a subfolder may have left since the version that was asked about.
+	Deserted bool
 }

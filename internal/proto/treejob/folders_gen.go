@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ArrivalsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -59,6 +59,7 @@ func (z *ArrivalsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.KnownFor)
+	o = msgp.AppendBool(o, z.Deserted)
 	return
 }
 
@@ -195,6 +196,14 @@ func (z *ArrivalsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Deserted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deserted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -217,7 +226,7 @@ func (z *ArrivalsReply) Msgsize() (s int) {
 	for za0002 := range z.Made {
 		s += z.Made[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + 1 + z.Condemned.Dir.Msgsize() + msgp.Uint64Size + z.SalvagedAt.Msgsize() + z.Named.Msgsize() + msgp.DurationSize
+	s += msgp.BoolSize + 1 + z.Condemned.Dir.Msgsize() + msgp.Uint64Size + z.SalvagedAt.Msgsize() + z.Named.Msgsize() + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

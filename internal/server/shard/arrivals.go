@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -36,7 +35,9 @@ type arrival struct {
 
 // note takes the names that a record changes.
 func (a *arrivals) note(pos ident.Pos, t *namespace.Txn) {
-	a.from = cmp.Or(a.from, pos)
+	if a.from == 0 {
+		a.from, a.desertedAfter = pos, pos-1
+	}
 	for _, folder := range t.Deserted {
 		if a.deserted == nil {
 			a.deserted = map[ident.Ino]ident.Pos{}
@@ -58,12 +59,17 @@ func (a *arrivals) note(pos ident.Pos, t *namespace.Txn) {
 	}
 }
 
-// knownAfter returns the record from which treejob.ArrivalsReply.KnownFor counts.
-func (a *arrivals) knownAfter(folder *fsop.Attr) ident.Pos {
+// lastDeserted returns a record after which a folder has lost no subfolder.
+func (a *arrivals) lastDeserted(folder *fsop.Attr) ident.Pos {
 	if a.from == 0 {
 		return folder.DataVersion
 	}
-	return min(folder.DataVersion, max(a.from-1, a.desertedAfter, a.deserted[folder.Ino]))
+	return max(a.desertedAfter, a.deserted[folder.Ino])
+}
+
+// knownAfter returns the record from which treejob.ArrivalsReply.KnownFor counts.
+func (a *arrivals) knownAfter(folder *fsop.Attr) ident.Pos {
+	return min(folder.DataVersion, max(a.from, a.lastDeserted(folder)+1)-1)
 }
 
 // tellArrivals answers treejob.Arrivals.
@@ -73,6 +79,7 @@ func (o foreman) tellArrivals(ctx context.Context, req *treejob.ArrivalsRequest)
 			return err
 		}
 		reply.Forgotten = o.treeJobs.arrivals.from == 0 || req.Since+1 < o.treeJobs.arrivals.from
+		reply.Deserted = o.treeJobs.arrivals.lastDeserted(&reply.Attr) > req.Since
 		reply.KnownFor = o.history.age(o.host.Clock.Now(), o.treeJobs.arrivals.knownAfter(&reply.Attr))
 		for _, a := range o.treeJobs.arrivals.latest {
 			if a.Dir == req.Folder && req.Since < a.pos && a.pos <= reply.Attr.DataVersion {
