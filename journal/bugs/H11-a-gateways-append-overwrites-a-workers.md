@@ -11,4 +11,6 @@
 A trace of Samba 4.25 confirms that no fix is possible at the gateway. With and without `O_APPEND` at the client, Samba made the same `openat` and the same `pwrite64` at offset 1. By `smbd/open.c` it would append for a client that asked for the right to append alone, which Linux 6.12 does not do.
 A default that refused this use would have to refuse every overwrite.
 
+The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports.
+
 **Test.** `packaging.TestAppendsThroughAGatewayKeepAWorkers`. It is marked, and needs Linux's clients, so CI skips it.

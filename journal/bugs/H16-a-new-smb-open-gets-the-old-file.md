@@ -4,8 +4,10 @@
 
 **How it showed.** While one descriptor had the old texture open, a new open on that Linux workstation read the old bytes. A share of ext4 did the same.
 
-**Cause.** The client reuses the handle that it has for that path. This is inferred: a client that opens anew gets the new file.
+**Cause.** The client reuses the handle that it has for that path. `cifs_open` does so whenever the flags are equal, whatever the mount's options, and sends no open that a gateway could refuse.
 
 **It is open.** The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25.
+
+The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports.
 
 **Test.** `packaging.TestANewOpenOverSMBSeesARepublishedFileThatIsStillOpen`. It is marked, and needs Linux's clients, so CI skips it.

@@ -8,4 +8,6 @@
 
 **It is open.** The gateway is asked for no bytes. `noac` and `noalignwrite` did not help, with Ganesha 4.3 or 15.13. Taking a lock does.
 
+The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports.
+
 **Test.** `packaging.TestAFileThatIsOpenForWritingOverNFSShowsAWorkersWrite`. It is marked, and needs Linux's clients, so CI skips it.

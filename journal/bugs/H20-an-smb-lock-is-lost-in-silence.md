@@ -8,6 +8,8 @@
 
 **It is open.** The mount cannot tell the new connection's write from that of a client which never had a lock. Samba 4.17 and 4.25 refuse `persistenthandles` with the packaged settings. By `smbd/durable.c`, a handle with a lock is durable only with `posix locking = no`, under which no lock binds a worker.
 
-With persistent handles forced on, as for [H14](H14-an-smb-descriptor-changes-its-file.md), the lock bound a worker again once the client had reconnected. But it ends with Samba's process, so a worker can still use it in between. That gap was reasoned, and was not tried with this setting.
+With persistent handles forced on, as for [H14](H14-an-smb-descriptor-changes-its-file.md), the lock bound a worker again once the client had reconnected. But it ends with Samba's process. With Samba 4.25.4 on ext4 and Linux 6.12, a waiting rival got the lock in that gap and wrote, and the client's next write undid that with no error.
+
+The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports. A default that refused locks over SMB would stop every program that uses them, and was not tried.
 
 **Test.** `packaging.TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt`. It is marked, and needs Linux's clients, so CI skips it.
