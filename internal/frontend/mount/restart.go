@@ -2,17 +2,22 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"strings"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
 // A planned restart is asked for with an ioctl on any folder of the mount. The process that gets it leaves it unanswered,
@@ -40,23 +45,84 @@ func Restart(ctx context.Context, dir string) error {
 	}
 }
 
+// askForRestart lets root pass for a user where it is shut out, as su would: by the kernel from a user's own mount, or from the
+// top by a credential that squashes root.
 func askForRestart(dir string) error {
-	folder, err := os.Open(dir)
+	place, err := os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return err
 	}
-	defer folder.Close()
+	defer place.Close()
+	path, isRoot := pathOf(int(place.Fd())), os.Geteuid() == 0
+	var folder *os.File
+	open := func() (err error) {
+		folder, err = os.Open(path)
+		return errors.Unwrap(err) // The caller names the folder.
+	}
+	ask := func() error {
+		defer folder.Close()
+		return sendRestart(int(folder.Fd()))
+	}
+	if uid, gid := mounterOf(path); isRoot && uid != 0 {
+		if err := asUser(uid, gid, open); err != nil {
+			return err
+		}
+		return asUser(uid, gid, ask)
+	}
+	var top unix.Stat_t
+	if err = open(); isRoot && errors.Is(err, unix.EACCES) && unix.Stat(path, &top) == nil {
+		err = asUser(top.Uid, top.Gid, open)
+	}
+	if errors.Is(err, unix.EACCES) {
+		return fmt.Errorf("%w: name a folder in it that can be read, or send SIGUSR1 to its `shoal mount`", err)
+	} else if err != nil {
+		return err
+	}
+	return ask()
+}
+
+// mounterOf returns the user who has made the mount that a path is in, or root if that is no mount of Shoal.
+func mounterOf(path string) (uid, gid uint32) {
+	device, _ := thread.DeviceOf(path)                             // No mount has device 0.
+	mounts, _ := mountinfo.GetMounts(mountinfo.FSTypeFilter(Type)) // The path needs /proc too.
+	for _, m := range mounts {
+		if _, ids, ok := strings.Cut(m.VFSOptions, "user_id="); ok && unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == device {
+			_, _ = fmt.Sscanf(ids, "%d,group_id=%d", &uid, &gid) // The kernel writes both.
+		}
+	}
+	return uid, gid
+}
+
+// asUser runs do on a thread that has a user's ids, and ends with it. FUSE compares the real and the saved ids too.
+func asUser(uid, gid uint32, do func() error) error {
+	outcome := make(chan error)
+	set := func(call uintptr, id uint32) unix.Errno { // Package unix would change every thread.
+		_, _, errno := unix.RawSyscall(call, uintptr(id), uintptr(id), uintptr(id))
+		return errno
+	}
+	go func() {
+		runtime.LockOSThread()
+		if errno := cmp.Or(set(unix.SYS_SETRESGID, gid), set(unix.SYS_SETRESUID, uid)); errno != 0 {
+			outcome <- fmt.Errorf("act as user %d: %w", uid, errno)
+			return
+		}
+		outcome <- do()
+	}()
+	return <-outcome
+}
+
+func sendRestart(folder int) error {
 	var (
 		fs      unix.Statfs_t
 		refusal [refusalSize]byte
 	)
-	if err := unix.Fstatfs(int(folder.Fd()), &fs); err != nil {
+	if err := unix.Fstatfs(folder, &fs); err != nil {
 		return err
 	}
 	if fs.Type != unix.FUSE_SUPER_MAGIC {
 		return errors.New("it is not a Shoal mount")
 	}
-	switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, folder.Fd(), restartCommand, uintptr(unsafe.Pointer(&refusal))); errno {
+	switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(folder), restartCommand, uintptr(unsafe.Pointer(&refusal))); errno {
 	case 0:
 	case unix.ENOTTY, unix.ENOSYS:
 		return errors.New("it is not a mount of Shoal 0.2 or later: unmount, and mount again")

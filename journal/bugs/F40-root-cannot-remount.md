@@ -1,0 +1,13 @@
+# F40: root's `shoal remount` was refused on a squashing mount, and on a user's
+
+**Found by** a tester, a model.
+
+**How it showed.** The command gave EACCES if the credential squashed root and the top had mode 2771, and on a user's own mount. Those stayed on the old program.
+
+**Cause.** The request is an ioctl, for which the folder must be open for reading.
+
+**Fix.** Root opens the folder on a thread that has the ids of its owner and group, or of the user who has mounted it. A request that needs no open was passed over, since mounts of earlier releases would not know it, and they are the ones to upgrade.
+
+**Cost.** None. If a squashing mount's top belongs to user and group 0 and others may not read it, the command is still refused. It then says to name another folder in the mount, or to send SIGUSR1.
+
+**Test.** `cli.TestScripts/projects` has the squashing mount, and was seen to fail without the fix. The user's mount was tried only by hand, in a guest with Linux 6.12.
