@@ -122,7 +122,9 @@ func (d *daemon) run(cmd *cobra.Command, serve func() error) (err error) {
 }
 
 func (d *daemon) listen(flag, addr string) (net.Listener, error) {
-	if d.keeper != nil {
+	if d.keeper != nil && d.keeper.File(flag) == nil {
+		return listenOnceFree(addr)
+	} else if d.keeper != nil {
 		return net.FileListener(d.keeper.File(flag))
 	}
 	listener, err := net.Listen("tcp", addr)

@@ -49,7 +49,9 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string, keepTrying bo
 	if opts.Program, err = installedProgram(); err != nil {
 		return err
 	}
-	if opts.Files, err = d.listenForServers(opts.Manager.Inherited()); err != nil {
+	restarted, automounted := opts.Manager != nil && !awaited, os.Getenv(viaVariable) != ""
+	unattended := keepTrying || restarted || automounted
+	if opts.Files, err = d.listenForServers(opts.Manager.Inherited(), unattended); err != nil {
 		return err
 	}
 	if d.tetherPath != "" {
@@ -62,8 +64,7 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string, keepTrying bo
 	}
 	leave := func() error { return nil }
 	if logPath != "" {
-		restarted := opts.Manager != nil && !awaited
-		if leave, err = prepareToLeave(d, logPath, keepTrying || restarted, hangups); err != nil {
+		if leave, err = prepareToLeave(d, logPath, unattended, hangups); err != nil {
 			return err
 		}
 	}
@@ -124,14 +125,18 @@ func installedProgram() (string, error) {
 }
 
 // listenForServers opens the ports, and returns them by their flags. It leaves out those that are inherited.
-func (d *daemon) listenForServers(inherited map[string]*os.File) (map[string]*os.File, error) {
+// An unattended mount also leaves out one that is in use, as by an earlier mount that a container still has.
+func (d *daemon) listenForServers(inherited map[string]*os.File, unattended bool) (map[string]*os.File, error) {
 	files := map[string]*os.File{}
 	for flag, addr := range map[string]string{metricsFlag: d.metricsListen, debugFlag: d.debugListen} {
 		if addr == "" || inherited[flag] != nil {
 			continue
 		}
 		listener, err := d.listen(flag, addr)
-		if err != nil {
+		if unattended && errors.Is(err, unix.EADDRINUSE) {
+			d.log.Warn("the port is in use, and will be served once it is free", "flag", flag, "addr", addr)
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		// A child that is given the listener's own File would make the socket block, also for its predecessor.
