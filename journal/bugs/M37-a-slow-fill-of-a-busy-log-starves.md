@@ -13,3 +13,6 @@ The tester's case then had a longest fault of 3.7 s on the busy link, 3.9 s with
 By reasoning, a fault can still starve while every read of a single page takes over 800 ms.
 
 **Test.** `mount.TestASlowFillOfABusyLogEnds`. Without the fix, both of its cases end only once the appends have.
+
+The costly test of [A22](A22-appends-stall-beside-sendfile.md) failed in one of three runs after this fix, with a call of 10.2 s, just as a full run of the tests began on the same cores. The cause was not found.
+Its load then ran five times with the fix and five times without, side by side. The slowest call took 3.2 s in both, and no grace was lengthened.
