@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -39,14 +38,7 @@ func TestClientsLeaveDescriptorsForTheJournalAndForNodes(t *testing.T) {
 	}
 
 	const most = 128
-	var usual syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
-		t.Fatal(err)
-	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: most, Max: usual.Max}); err != nil {
-		t.Fatal(err)
-	}
-	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual) //nolint:errcheck // it was the limit before
+	limitDescriptors(t, most)
 
 	workers := 0
 	for err == nil {

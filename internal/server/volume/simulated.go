@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/fdreserve"
 )
 
 const (
@@ -59,12 +62,15 @@ func (d *simulatedDir) Open(name string) (File, error) {
 }
 
 func (d *simulatedDir) slowness() (Slowness, error) {
-	if known := d.known.Load(); known != nil && time.Since(known.at) < delayPoll {
+	known := cmp.Or(d.known.Load(), &slownessReading{})
+	if time.Since(known.at) < delayPoll {
 		return known.Slowness, nil
 	}
 	reading := &slownessReading{at: time.Now()}
 	text, err := os.ReadFile(filepath.Join(d.String(), delayFile))
-	if err == nil {
+	if fdreserve.Exhausted(err) { // A real disk needs no descriptor to write.
+		return known.Slowness, nil
+	} else if err == nil {
 		err = json.Unmarshal(text, &reading.Slowness)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
