@@ -15,11 +15,13 @@ A shard keeps at most 16 GiB for silent clients, or a sixteenth of its live byte
 An owner remembers each client's lists of open files for a minute, and the last ones of a silent client for a day. A file in those stays even past the bound, and takes no room from the others.
 That costs about 24 bytes of memory for each open file. A dead worker can keep all that it had open for a day.
 
+A handoff passes on up to 16,384 entries of the silent clients' lists. By reasoning, that adds at most 450 KiB to its pause, and nothing while all clients are heard. An older node skips the field.
+
 ## What is left
 
-A client names a file only once that has been open for 20 to 40 s, and the lists do not move with a shard. For any other file the bound holds.
+A client names a file only once that has been open for 20 to 40 s, and a takeover loses the lists. An open from its cache sends nothing, so until then it looks just like a dead worker with no open file. For any other file the bound holds.
 Lifting it would let one dead worker keep all that it has ever looked at, which can be terabytes.
 
 ## Tests
 
-`TestALargeOpenFileOutlastsACutOfFiveMinutes` was the marked test. `TestALargeFileThatHasJustBeenOpenedOutlastsACut` is expected to fail.
+`TestALargeOpenFileOutlastsACutOfFiveMinutes` was the marked test. `TestALargeOpenFileOutlastsHandoffsInACut`, a costly test, fails without the handoff's part. `TestALargeFileThatHasJustBeenOpenedOutlastsACut` is expected to fail.

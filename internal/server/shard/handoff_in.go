@@ -89,6 +89,7 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	for _, record := range yielded.Ages {
 		o.history.note(h.Clock.Now().Add(-record.Age), record.Pos)
 	}
+	o.liveness.open.inherit(yielded.Open, h.Clock.Now())
 	if err := o.importState(exported[:yielded.StoreBytes], yielded.OnlyChanges); err != nil {
 		return fmt.Errorf("importing the state: %w", err)
 	}

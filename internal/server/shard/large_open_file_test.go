@@ -1,6 +1,8 @@
 package shard_test
 
 import (
+	"context"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -12,15 +14,34 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) { outlastCut(t, time.Minute) }
+func TestALargeOpenFileOutlastsACutOfFiveMinutes(t *testing.T) {
+	outlastCut(t, time.Minute, func(world) {})
+}
+
+// The shard goes to nodes that have never heard the worker.
+func TestALargeOpenFileOutlastsHandoffsInACut(t *testing.T) {
+	if os.Getenv("SHOAL_COSTLY_TESTS") == "" {
+		t.Skip("it runs for minutes of virtual time; set SHOAL_COSTLY_TESTS=1")
+	}
+	outlastCut(t, time.Minute, func(w world) {
+		time.Sleep(10 * time.Second)
+		ctx, cancel := context.WithTimeout(w.ctx, 90*time.Second)
+		defer cancel()
+		w.must(w.Scale(ctx, 6))
+		w.must(w.Admin().Drain(ctx, nil, "n0", "n1", "n2"))
+		w.Kill("n0") // The worker needs one of the addresses that it knows.
+		w.must(w.Admin().Undrain(ctx, "n0"))
+		w.Start("n0")
+	})
+}
 
 func TestALargeFileThatHasJustBeenOpenedOutlastsACut(t *testing.T) {
 	knownbug.Open(t, "L26", "the open file gives stale file handle")
-	outlastCut(t, 0)
+	outlastCut(t, 0, func(world) {})
 }
 
 // One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
-func outlastCut(t *testing.T, openFor time.Duration) {
+func outlastCut(t *testing.T, openFor time.Duration, inTheCut func(world)) {
 	simulateAlone(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
 		c, worker := w.client("writer"), w.client("worker")
 		ino := w.create(c, ident.Root, "cache", syscall.S_IFREG)
@@ -31,6 +52,7 @@ func outlastCut(t *testing.T, openFor time.Duration) {
 		defer open.Close()
 		time.Sleep(openFor) // The worker names it within a minute.
 		w.Cut("worker")
+		inTheCut(w)
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "cache"}))
 		time.Sleep(5 * time.Minute)
 		w.Heal("worker")

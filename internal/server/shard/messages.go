@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
 //msgp:vartuple excerptsReply excerpt
-//msgp:vartuple handoffRequest previewReply copyReply runRequest workingSetPage transferReply recordAge prefetchRequest prefetchBudget coldRead
+//msgp:vartuple handoffRequest previewReply copyReply runRequest workingSetPage transferReply recordAge namedFile prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
 // excerptsReply says where the bytes of a range are. What no excerpt covers is zeros.
@@ -128,6 +128,15 @@ type transferReply struct {
 	OnlyChanges bool
 	// Ages has those of the records by which a flush falls due, in order.
 	Ages []recordAge
+	// Open has the files that silent clients had last named as open.
+	Open []namedFile
+}
+
+// namedFile is one that a client named as open so long ago.
+type namedFile struct {
+	Client ident.Client
+	Ino    ident.Ino
+	Age    time.Duration
 }
 
 // recordAge says that every record up to Pos is at least so old.

@@ -681,6 +681,76 @@ func (z *handoffRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *namedFile) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Client.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Age)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *namedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Client.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *namedFile) Msgsize() (s int) {
+	s = 1 + z.Client.Msgsize() + z.Ino.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *outcomeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1536,8 +1606,8 @@ func (z *storedRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *transferReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Tail.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tail")
@@ -1557,6 +1627,22 @@ func (z *transferReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendDuration(o, z.Ages[za0001].Age)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+	for za0002 := range z.Open {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Open[za0002].Client.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Open", za0002, "Client")
+			return
+		}
+		o, err = z.Open[za0002].Ino.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Open", za0002, "Ino")
+			return
+		}
+		o = msgp.AppendDuration(o, z.Open[za0002].Age)
 	}
 	return
 }
@@ -1661,6 +1747,65 @@ func (z *transferReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Open")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Open) >= int(zb0004) {
+			z.Open = (z.Open)[:zb0004]
+		} else {
+			z.Open = make([]namedFile, zb0004)
+		}
+		for za0002 := range z.Open {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Open", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Open[za0002].Client.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0002, "Client")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.Open[za0002].Ino.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0002, "Ino")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Open[za0002].Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Open", za0002, "Age")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1678,6 +1823,10 @@ func (z *transferReply) Msgsize() (s int) {
 	s = 1 + z.Tail.Msgsize() + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Ages {
 		s += 1 + z.Ages[za0001].Pos.Msgsize() + msgp.DurationSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Open {
+		s += 1 + z.Open[za0002].Client.Msgsize() + z.Open[za0002].Ino.Msgsize() + msgp.DurationSize
 	}
 	return
 }
