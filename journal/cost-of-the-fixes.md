@@ -69,4 +69,4 @@ We then ran `shoal bench lone` and the short night on 0.4.0 and on 674309e1, alt
 | The machine's wait for its host's processors, in s | 305, 51, 238 | 32, 262, 132 |
 
 A lone write takes 29 to 63% longer. The night's waits follow the host's load in both builds, so these runs cannot tell the two apart. The slowest run of each left about 40 tasks unfinished.
-Two of the three shrinks took longer, and we have not traced that.
+Two of the three shrinks took longer, and [a lighter night](leads-stalls.md) did not repeat that.

@@ -26,6 +26,6 @@
 | `fsck` twice named damaged files that read without an error (the same tester) | Not reproduced. That is expected of a file whose lost writes a salvage has undone, and of one whose sound bytes are still in a cache. Which it was is not known |
 | A flushed file with two names was lost once after a salvage, with a half-done link and rename and then a removal (the same tester) | One way to that was found by reasoning, reproduced and [fixed](what-a-salvage-must-tell.md#a-purge-that-asked-only-the-last-name). The tester's own steps were not kept, so it may have had another cause |
 | If shard 0's objects and the watermarks are both gone, a salvage gives a root of mode 1777 and says that flushed data is kept (a tester of the fixes, a model) | Fixed. Nothing then shows whether the shard ever had a checkpoint, so the salvage now asks for `--start-empty 0`, which gives mode 700 (`fsck.TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll`). Any other shard without objects is still taken for one that was never used |
-| A stop by SIGTERM took 102 s when one node of six could store (the tester of the last fixes, a model) | It tries the faulty nodes in turn. Not followed up |
+| A stop by SIGTERM took 102 s when one node of six could store (the tester of the last fixes, a model) | Fixed, as [X63](bugs/X63-a-stop-waits-between-witnesses.md) |
 
 [Later leads](leads-recovery.md) concern backups, salvages and upgrades.

@@ -14,11 +14,18 @@ Each is a suspicion that a tester or a reviewer, a model, had left.
 | X43 and X58: seed 585 hung, and writes waited over 10 s in seeds 1193 and 1200120. | Not repeated, in one run of each. Seeds now draw other faults too. |
 | X56: cold reads hang if most steady nodes get only SlowDown. | That is [B32](bugs/B32-most-nodes-get-only-slowdown.md). |
 | X59: a write took 10.24 s in `hard-cases`. | Not repeated, in one trial. The longest stall that counts took 2.6 s. |
+| X53: a call waited 190 s while three nodes joined an overloaded machine. | Not repeated, in one run. Six real nodes and two mounts shared one core with twelve busy loops, and the longest call took 1.6 s. |
+| X54: an append took 10.1 s in an outage. | Not repeated. Three mounts appended to 24 logs through five outages of the bucket, four of them after a drain had begun. The longest append took 0.1 s. |
+| X62: a dead worker's lock passes on late if a node fails near the end of its silence. | Reproduced, at 13.8 s, and not fixed. [The new owner counts the write lease afresh](carried-silence.md). Even without that, a takeover of 3 s that begins after 8 s would pass 10 s. |
+| X63: a stop took 102 s when one node of six could store. | Reproduced and [fixed](bugs/X63-a-stop-waits-between-witnesses.md). The rolling restart of over 150 s may be no fault: in `upgrade-calm` each restart took 18 to 27 s, and one round of six took 157 s. |
+| X64: 10,000 clients had two nodes declared down. | A smaller crowd showed [a bug of the local cluster](bugs/X64-a-crowd-ends-the-local-clusters-nodes.md), which is fixed. The run of 10,000 was not repeated. |
+| Y15: calls of over 1 s in `upgrade-calm`. | One run from 0.4.0 missed that goal, with a stall of 1.9 s during the upgrade and calls of over 1 s after it. Nothing was lost or wrong. Compilers and another cluster shared its four cores, so it does not show that the upgrade is the cause. |
+| Seven reads took up to 16.5 s during drains in outages of the bucket. | Reproduced only with more data than the caches hold. With room in them, no read took over 0.4 s in three runs. Without, 9 and 1 of 72 reads waited for the bucket in two runs with a drain, and none in one run without. That fits cold bytes, but the drain's part was not traced. |
+| Shrinks took 9 to 10 s, where those of 0.4.0 took 4 to 6. | Not repeated, at 3 tasks a second on four cores. In alternating runs 0.4.0 took 4.0, 3.9 and 3.7 s, and this release 3.7, 4.9 and 2.4 s. Without its leavers' flushes, which we suspected, it took 3.5, 4.0 and 2.9 s. |
 
 ## Not tried
 
-- X53, X54, X62 and X63. X64 needs 10,000 clients, and X66 a soak of hours.
-- Y15. One run of `upgrade-calm` was ended after four minutes, with no verdict.
+- X66, which needs a soak of hours.
 - On full links, a flush logs that part of a sound file cannot be read.
 - On full cores, `shoal status` says that a worker must go through other nodes, and blames the firewall.
 - In an outage, a read of a file that had just been flushed waited for the bucket.

@@ -51,5 +51,5 @@ Authors had repeated only their new tests. A fix can make an old test unsteady, 
 - A rename gave EISDIR where a local disk gave ENOTEMPTY, in [a check of 0.4.0](promise-check-of-0.4.0.md). Three new seeds of that check did not repeat it. By reading, the owner gives EISDIR for a file that is moved onto a folder above it, and only the kernel's own check gives ENOTEMPTY. We do not know that this was the call.
 - `umount` gave EBUSY in `TestUnbackedPagesGoBeforeTheirLeaseOnlyByTheRule`, with twenty tests in one process. Another test's fork may have had the descriptor, which is why [each test has its own process](test-queue.md).
 - Overwrites waited 17 s in an outage of the bucket with a paused node. Their pacing in the record fits full journals.
-- Seven reads took up to 16.5 s during drains in outages of the bucket. They may have been for cold bytes.
+- Seven reads took up to 16.5 s during drains in outages of the bucket. [A later trial](leads-stalls.md) points to cold bytes.
 - `shoal clone` of 0.4.0 refused a path inside a project's mount of this release.

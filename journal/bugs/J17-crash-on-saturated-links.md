@@ -30,4 +30,7 @@ The last keeps the writers' rate, but was not kept. It still misses 10 s, and it
 Clients take turns at an owner, so a mount that has many jobs at one of them waits up to 7 s there with no fault. A write that is that old when its owner dies has no time left for the takeover.
 Also, each write that waits in admission is sent again when its shard gets a new segment, even on the same node.
 
+**Admitting by age alone did not help.** On a full link no write is now passed for over 2 s, and the test still failed in one run of four, at 10.2 s. We then let no write be passed at all.
+The longest writes took 16.5, 8.5, 14.9 and 15.0 s, against 10.0, 14.3, 10.1 and 9.1 s for the unchanged build beside it on four busy cores. That was not kept. Keeping a write's place through a new segment was not built.
+
 **Test.** `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks`, which runs on request.

@@ -31,6 +31,8 @@ Seed 302425 has the same tiny runs, and an overlay that is full at 10 KB. While 
 In sampled stacks the changes waited for room in the overlay, and the checkpoint for its merge's PUTs. In the first run, calls went on about every 3.4 s, and the late one was a rename that lasted for three such waits.
 So the writers are being slowed to the checkpoints' pace, as they should be, but that pace is low.
 
+A merge that fetches its newer levels four runs ahead was tried, and not kept. Seed 302425 failed in 2 of 6 runs with it, with waits of up to 17 s, and in none of 6 without. Seed 10665 passed all twelve.
+
 ## Tests
 
 `simulation.TestABackupOfAShardWithColdTinyRunsEndsInTime` and `TestCheckpointsOfTinyRunsKeepUpThroughSlowDowns` run on request.
