@@ -45,7 +45,7 @@ func (l *link) readHeader() (header, error) {
 	}
 	l.crowded.Store(l.crowding > 0)
 	h, err := parseHeader(&l.scratch)
-	if l.answering = h.kind != frameNotice; l.answering {
+	if l.answering = h.kind != frameNotice && (h.kind != framePing || !l.timeout.needsPong); l.answering {
 		l.heard.Store(true)
 	}
 	if l.socket.expected = h.size(); l.answering && h.size() >= recordSize {

@@ -16,7 +16,7 @@ type timeout struct {
 	// and writeStall judges the peer.
 	pausesReading bool
 	// needsPong is set where only a pong ends a silence. Replies to earlier calls, and the peer's own pings, come even if
-	// nothing reaches it any more. A tick in which they come is not counted, though, since the pong may be behind them.
+	// nothing reaches it any more. A tick in which a reply comes is not counted, though, since the pong may be behind that.
 	needsPong bool
 }
 

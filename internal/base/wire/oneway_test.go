@@ -45,3 +45,18 @@ func TestLateRepliesDoNotKeepAOneWayLinkAlive(t *testing.T) {
 		f.within(5*time.Second, func() { f.wantCode(f.echo(f.client), wire.Unreachable, "no answer") })
 	})
 }
+
+func TestAServersPingsDoNotKeepAOneWayLinkAlive(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		confirm := wire.Method[text, text]{ID: 5, Name: "confirm", Role: creds.ReadOnly}
+		confirm.Handle(f.node.Server, func(ctx context.Context, _ creds.Identity, req *text, _ []byte) (*text, [][]byte, error) {
+			time.Sleep(100 * time.Millisecond)
+			f.Net.Cut("c", "n")
+			return req, nil, wire.Confirm(ctx)
+		})
+		f.within(5*time.Second, func() {
+			_, _, err := confirm.Call(f.Context(), f.client, f.node.Addr, nil)
+			f.wantCode(err, wire.Unreachable, "no answer")
+		})
+	})
+}
