@@ -16,3 +16,5 @@ These came from the documents, from notes, and from testers, who were models.
 | X45 to X48, X60, X61, Y18 | They have [a page of their own](leads-mappings.md). |
 | With `--save-on-close`, a file's mtime can be later than that of a file which was made after its write returned | A tester saw it in 20 of 20 tries. The owner sets the time when it saves the write. It is settled once `close` has returned. |
 | A hung cache disk slows a mount after `shoal remount` under a small `--max-memory`; `fstat` once kept a link count of 1; `FS.Rename` with a small cache after a salvage | Not tried. |
+| The Go client's `RemoveAll` takes ESTALE for success. | No wrong answer was found. After a simulated salvage it removed each of six names whose inodes were lost. Otherwise ESTALE means that a folder on the way has been removed, and `os.RemoveAll` succeeds then too. |
+| The Go client's `WriteFile` does not ask, as `Close` does, whether a salvage has come. | Not repeated. The client's network was paused at 14 instants of a call, across a salvage. Each call gave EIO or left the right bytes. A salvage after the last reply is like one just after the call. |

@@ -21,3 +21,6 @@ These were suspected of 0.4.0.
 | A node of 0.3.0 wakes after finalizing, or a command of 0.3.0 calls off `finalize --after` | Not tried. What that node does is in the released program, which no fix can change. |
 | A backup is copied over a bucket, and `history/` is deleted too | Not staged. That deletes the only evidence, and [the procedure is withdrawn](restore.md). |
 | A living owner waits for a salvage once its other two volumes are declared lost | Not repeated. In three simulated runs both were declared lost 40 ms after their deaths, and a write went on within 4.3 s with no salvage. |
+| A snapshot from between two salvages passes the backup's guard | Reproduced, and fixed as [R23](bugs/R23-a-backup-from-between-two-salvages.md). |
+| A backup's target lies inside another tree's prefix | It was not refused, and now is: [R24](bugs/R24-backups-inside-another-tree.md). |
+| A backup repeats a refused storage class without end | Reproduced, and fixed as [R25](bugs/R25-a-refused-class-is-tried-for-ever.md). |

@@ -11,3 +11,4 @@
 | Lists as people save them are misread. | Of twelve forms of one list, nine gave the same result. A line of spaces counted as a path, and is now passed over. Final spaces are refused with the cause, since a name may end in one. The twelfth was empty. |
 | One of a plain user's three shares once refused to open a folder. | Not repeated. By the code, it can have seen another share close that for a moment. The check now goes by the folder as the job entered it. |
 | Such shares once all succeeded, and left a folder with the wrong time. | Not tried, and the cause is unknown. The 30 earlier turns of four such shares had not shown it. |
+| `--delete` runs while a mount below the source is missing. | Reproduced, and fixed as [I35](bugs/I35-a-missing-mount-empties-its-copy.md). |

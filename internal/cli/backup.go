@@ -56,10 +56,8 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 			}
 			var report string
 			err = source.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
-				if source.dir != "" {
-					if err := checkOutsideTree(ctx, cluster, to); err != nil {
-						return err
-					}
+				if err := checkNotInside(ctx, to, "--to"); err != nil {
+					return err
 				}
 				var last restore.Progress
 				o.Cluster, o.Random, o.Log, o.Waiting = cluster, ident.NewRandom(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), showSteps(show)
@@ -107,17 +105,6 @@ func encryptionOfBackups(cmd *cobra.Command, tree s3bucket.Encryption) s3bucket.
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), "The backup is encrypted as its bucket's default says, and not with --sse-key. Give --to-sse-key to choose a key for it.")
 	return s3bucket.Encryption{}
-}
-
-// checkOutsideTree looks for the cluster's own configuration above a target.
-func checkOutsideTree(ctx context.Context, cluster *admin.Cluster, to s3bucket.Options) error {
-	own, err := cluster.Config(ctx)
-	for _, above := range placesAbove(to) {
-		if err == nil && holds(ctx, above, own.Cluster) {
-			return fmt.Errorf("%s and %s overlap, so nothing was changed: give --to another bucket", above.URL, to.URL)
-		}
-	}
-	return err
 }
 
 func listBackups(cmd *cobra.Command, target bucket.Bucket) error {

@@ -23,10 +23,8 @@ func placesAbove(place s3bucket.Options) (above []s3bucket.Options) {
 // checkNotNested refuses a new tree inside or above the prefix of another, or of backups, since whoever deletes the outer one
 // would delete both.
 func checkNotNested(ctx context.Context, place s3bucket.Options) error {
-	for _, above := range placesAbove(place) {
-		if isTaken(ctx, above) && !isTaken(ctx, place) {
-			return fmt.Errorf("%s is inside %s, which holds a file system or backups, so nothing was changed: give --bucket a prefix outside that", place.URL, above.URL)
-		}
+	if err := checkNotInside(ctx, place, "--bucket"); err != nil {
+		return err
 	}
 	b, err := s3bucket.New(ctx, place)
 	if err != nil {
@@ -45,6 +43,16 @@ func checkNotNested(ctx context.Context, place s3bucket.Options) error {
 		return err
 	}
 	return fmt.Errorf("nothing was changed in %s, since %w: give --bucket an empty prefix", place.URL, err)
+}
+
+// checkNotInside lets pass a place that is in use already. flag is the one that names it.
+func checkNotInside(ctx context.Context, place s3bucket.Options, flag string) error {
+	for _, above := range placesAbove(place) {
+		if isTaken(ctx, above) && !isTaken(ctx, place) {
+			return fmt.Errorf("%s is inside %s, which holds a file system or backups, so nothing was changed: give %s a prefix outside that", place.URL, above.URL, flag)
+		}
+	}
+	return nil
 }
 
 // isTaken is false of a place that cannot be read, since keys are often good for one prefix only.

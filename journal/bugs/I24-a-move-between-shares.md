@@ -10,4 +10,4 @@
 
 **Tests.** `transfer.TestAShareCopiesAMovedFileBeforeItDeletesTheOldCopy`.
 
-**Cost.** A share that deletes anything lists both trees once more, and describes what it deletes. A file that has meanwhile also been written, or has moved over another, is not recognised, and gets its copy in the next pass.
+**Cost.** A share that deletes anything lists both trees once more, and describes what it deletes. A file that has meanwhile also been written is not recognised, and gets its copy in the next pass. So it was with one that had moved over another, until [I34](I34-a-share-deletes-what-was-renamed-over-another.md).

@@ -31,7 +31,7 @@ const mostPins = 20
 const tidyTimeout = 5 * time.Second
 
 // ErrUnrepaired means that a snapshot may have the names that a salvage has left wrong. A backup lacks what it takes to mend those.
-var ErrUnrepaired = errors.New("the snapshot is from between a salvage and its repair, so no backup was made: " +
+var ErrUnrepaired = errors.New("the snapshot may be from between a salvage and its repair, so no backup was made: " +
 	"run `shoal fsck --repair` if you have not, and back up a snapshot from after that")
 
 // BackupOptions describes a backup of a running cluster.
@@ -136,7 +136,7 @@ func (o BackupOptions) copySnapshot(ctx context.Context, t *turn) (*catalog, err
 	if snapshot == nil || snapshot.Incomplete {
 		return nil, namespace.ErrNoSnapshot
 	}
-	if snapshot.Unrepaired || tree.Unrepaired != 0 && tree.Unrepaired < snapshot.Number {
+	if tree.IsUnrepaired(snapshot) {
 		return nil, ErrUnrepaired
 	}
 	router, err := o.Cluster.Router(ctx)

@@ -194,3 +194,33 @@ func TestAnOldSnapshotFromAFastClockDoesNotBecomeTheNewestBackup(t *testing.T) {
 		}
 	})
 }
+
+// choosy refuses files' data.
+type choosy struct {
+	bucket.Bucket
+	refusal error
+}
+
+func (b choosy) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	if bucket.IsFileData(ctx) {
+		return "", b.refusal
+	}
+	return b.Bucket.Put(ctx, key, data, only)
+}
+
+func TestABackupAndARestoreEndIfTheTargetRefusesPacks(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
+		s.saveFrame("frame").Close()
+		vault := s.NewBucket()
+		s.mustBackUp(restore.BackupOptions{Target: vault})
+		for _, refusal := range []error{bucket.ErrClass, bucket.ErrTooLarge} {
+			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+			_, _, backingUp := s.backUpRunning(ctx, restore.BackupOptions{Target: choosy{s.NewBucket(), refusal}})
+			_, restoring := s.run(ctx, vault, restore.Options{Target: choosy{s.target, refusal}})
+			if both := fmt.Sprint(backingUp, restoring); ctx.Err() != nil || strings.Count(both, refusal.Error()) != 2 {
+				s.Errorf("they give %s", both)
+			}
+			cancel()
+		}
+	})
+}

@@ -2,16 +2,19 @@ package restore_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
 	"github.com/shoal-fs/shoal/internal/ops/restore"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/server/cut"
@@ -21,7 +24,7 @@ import (
 // salvage loses every journal.
 func (s *site) salvage() *salvage.Plan {
 	s.Wipe(simcluster.AllNodes)
-	plan := must(salvage.Examine(s.ctx, s.Bucket, ident.NewRandom(), nil))
+	plan := must(salvage.Options{Bucket: s.Bucket, Random: ident.NewRandom(), Cluster: s.Credential(creds.Admin).Cluster()}.Examine(s.ctx))
 	s.ok(plan.Apply(s.ctx))
 	s.start()
 	return plan
@@ -62,6 +65,35 @@ func TestNoSnapshotFromBetweenASalvageAndItsRepairIsBackedUp(t *testing.T) {
 		}
 		s.mustBackUp(restore.BackupOptions{Target: vault})
 	})
+}
+
+func TestNoSnapshotFromBetweenTwoSalvagesIsBackedUp(t *testing.T) {
+	for name, between := range map[string]func(s *site){
+		"the configuration stays":   func(*site) {},
+		"the configuration is lost": func(s *site) { s.ok(s.Bucket.Delete(s.ctx, []string{config.Key})) },
+		"0.4.0 has taken it": func(s *site) {
+			store := config.NewPatientStore(s.Bucket, ident.NewRandom())
+			must(store.Update(s.ctx, func(draft *config.Config) (bool, error) {
+				draft.Snapshots.Kept[0].Unrepaired = false
+				return true, nil
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
+				s.saveFrame("frame").Close()
+				s.salvage()
+				s.ok(s.Admin().CreateSnapshot(s.ctx, "between", nil))
+				s.flushShard(0)
+				s.Kill(simcluster.AllNodes)
+				between(s)
+				s.salvage()
+				if _, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: s.NewBucket(), Snapshot: "between"}); !errors.Is(err, restore.ErrUnrepaired) {
+					s.Errorf("the backup gives %v", err)
+				}
+			})
+		})
+	}
 }
 
 func TestASalvageResumesNoRemoval(t *testing.T) {

@@ -83,7 +83,7 @@ func (p *Plan) SnapshotsGivenUp() (names []string) {
 
 // relisted describes a snapshot that the configuration lacks, from its mark and from the ledger's copy of the list.
 func (p *Plan) relisted(m *namespace.Mark, all *config.Snapshots) config.Snapshot {
-	found := config.Snapshot{Number: m.Number, Name: m.Name, At: int64(m.At)}
+	found := config.Snapshot{Number: m.Number, Name: m.Name, At: int64(m.At), Unrepaired: true} // A mark does not say that it is not.
 	if known := p.ledger.Snapshots.Numbered(m.Number); known != nil {
 		found = *known
 	} else if strings.HasPrefix(m.Name, config.ScheduledPrefix) && !p.SettingsLost {

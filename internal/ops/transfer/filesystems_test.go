@@ -278,3 +278,27 @@ func TestACopyRefusesNoWriterOfItsSource(t *testing.T) {
 		s.copyLocally(transfer.Options{Verify: true})
 	}
 }
+
+func TestAMissingMountBelowTheSourceIsNotTakenForAnEmptiedFolder(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir show emptied; touch emptied/frame")
+		mount := func() {
+			if err := unix.Mount("show", s.local("old/show"), "tmpfs", 0, "mode=700"); err != nil {
+				s.Skip("it needs the right to mount:", err)
+			}
+		}
+		mount()
+		defer unix.Unmount(s.local("old/show"), unix.MNT_DETACH) //nolint:errcheck // It may be unmounted.
+		whole, listed := transfer.Options{Delete: true, TrustModes: true}, s.listing("show/frame")
+		s.sh("touch show/frame; touch -d @1000 show emptied")
+		s.in(whole)
+		s.must(unix.Unmount(s.local("old/show"), unix.MNT_DETACH))
+		s.sh("rm emptied/frame")
+		s.wantChanges(s.in(listed, "show"))
+		s.wantChanges(s.in(whole, "show"), "delete emptied/frame", "update emptied")
+		s.wantChanges(s.in(plain, "show"))
+
+		mount()
+		s.wantChanges(s.in(whole), "delete show/frame", "update show")
+	})
+}

@@ -243,8 +243,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 
 // checkNotEmptied guards against a source that is not mounted, or is a blank volume.
 func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
-	counts := func(n *node) bool { return n.name != "lost+found" && !j.excluded.match(n.name) }
-	if originals, err := j.source.list(ctx, from); slices.ContainsFunc(originals, counts) {
+	if originals, err := j.source.list(ctx, from); slices.ContainsFunc(originals, j.isContent) {
 		return nil
 	} else if err != nil && (j.Only.isWhole() || !errors.Is(err, syscall.EACCES)) { // A list needs no right to read the top.
 		return fmt.Errorf("the source cannot be listed: %w", err)
@@ -252,7 +251,7 @@ func (j *Job) checkNotEmptied(ctx context.Context, from, to *node) error {
 		return nil
 	}
 	copies, err := j.target.list(ctx, to)
-	if slices.ContainsFunc(copies, counts) {
+	if slices.ContainsFunc(copies, j.isContent) {
 		return errors.New("the source is empty, so --delete would remove everything: check that it is mounted, or remove the copy yourself")
 	}
 	return err

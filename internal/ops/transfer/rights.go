@@ -95,6 +95,9 @@ func (j *Job) enter(ctx context.Context, f *folder) error {
 			return err
 		}
 	}
+	if err := j.checkStillMounted(ctx, f); err != nil {
+		return err
+	}
 	if f.crew = cmp.Or(crewOf(f.to), f.crew); j.user.InGroup(f.from.GID) {
 		f.crew = cmp.Or(crewOf(f.from), f.crew)
 	}

@@ -46,6 +46,7 @@ func (c *Config) beyondRepair(segment Segment) bool {
 // BeginSalvage fences a shard: from this epoch on nobody writes its log or changes its segments. The salvage names the
 // objects that it writes by this epoch. A later one takes the place of one that has not finished.
 func (c *Config) BeginSalvage(shard ident.Shard) {
+	c.markUnrepairedSnapshots()
 	c.Shards[shard].Salvage, c.Unrepaired = c.Epoch, c.Epoch
 }
 
@@ -62,8 +63,21 @@ func (c *Config) FinishRepair(checked ident.Epoch) (changed bool, _ error) {
 	if c.Unrepaired > checked || len(c.StrandedShards()) > 0 {
 		return false, errors.New("a salvage was still under way as the repair began: repeat the repair")
 	}
+	c.markUnrepairedSnapshots()
 	changed, c.Unrepaired = c.Unrepaired != 0, 0
 	return changed, nil
+}
+
+// IsUnrepaired reports whether a snapshot was taken between a salvage and its repair.
+func (c *Config) IsUnrepaired(s *Snapshot) bool {
+	return s.Unrepaired || c.Unrepaired != 0 && c.Unrepaired < s.Number
+}
+
+// markUnrepairedSnapshots comes before Unrepaired moves, which is all that tells of those that 0.4.0 has taken.
+func (c *Config) markUnrepairedSnapshots() {
+	for i := range c.Snapshots.Kept {
+		c.Snapshots.Kept[i].Unrepaired = c.IsUnrepaired(&c.Snapshots.Kept[i])
+	}
 }
 
 // NamesInDoubt reports whether a salvage may bring back, or has brought back, a name whose inode takes itself for unlinked.

@@ -222,7 +222,7 @@ type SetAttr struct {
 	// Xattrs takes the place of both ACLs, and of all the extended attributes that the user may set. It takes the inode's owner.
 	Xattrs *XattrSet
 	// Original, unless zero, is an import's fingerprint of the file whose bytes this one has. It counts only beside an Mtime, and
-	// lasts until the bytes next change.
+	// lasts until the bytes next change. A folder keeps it for good.
 	Original uint64
 	// Compared, unless zero, is the DataVersion of which Original is true. Original is ignored if the file has a later one.
 	Compared ident.Pos

@@ -182,7 +182,9 @@ func (t *Txn) touch(node *inode) {
 // touchData also marks the inode's contents changed.
 func (t *Txn) touchData(node *inode) {
 	t.touch(node)
-	node.Mtime, node.DataVersion, node.Original = node.Ctime, t.pos, 0
+	if node.Mtime, node.DataVersion = node.Ctime, t.pos; !node.IsDir() { // A folder's fingerprint says nothing of its entries.
+		node.Original = 0
+	}
 	if node.Type() == syscall.S_IFREG && RuleOutdateData.Kept() {
 		t.outdate(fsop.DataKey(node.Ino))
 	}

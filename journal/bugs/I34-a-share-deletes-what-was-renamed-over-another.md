@@ -1,0 +1,15 @@
+# I34: a share deleted the only copy of a file that was renamed over another
+
+**Found by** a tester, a model.
+
+**How it showed.** Between two shares with `--delete`, each of 24 shots ran `mv work/v2.exr pub/final.exr`. Both shares succeeded, and 4 of the files were nowhere in the target.
+
+**Cause.** The search of [I24](I24-a-move-between-shares.md) looked only at names that the target lacked. It also let the deletion go on if it could not describe a file. The seeded model judged only the end of all shares, when a later share had made up for the loss.
+
+**Fix.** The search describes every file of the other shares. It copies one that has the size and time of a doomed file, unless the target vouches for its copy. A folder in its way is searched for in the same manner. After a failed search nothing is deleted.
+
+**Tests.** `transfer.TestAShareCopiesAFileThatHasTakenThePlaceOfAnother` and `TestAShareDeletesNothingIfItCannotTellWhatHasMoved`. Each seed of `TestSeeds` now ends with such renames, and judges each share by itself. All three were seen to fail without the fix, the last in 7 of 10 seeds. With it, 150 seeds pass.
+
+**Cost.** A share that deletes anything takes a `stat` of every selected file of the source, where it only listed them. That was not timed. A folder's time cannot spare it, since other shares set the time of the copy too.
+
+**Limits.** Replacing a copy is no deletion. If the file that had the name has itself moved to a third share, it has no copy until that share runs.
