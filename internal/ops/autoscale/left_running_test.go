@@ -142,3 +142,23 @@ func TestAMachineThatAnEarlierAutoscalerHasDrainedIsStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAZonesLastSteadyMachineIsKeptThoughItsNodeLeaves(t *testing.T) {
+	var stopped []ident.NodeName
+	fleet := &autoscale.Machines{
+		Prefix: "n", Zones: []ident.Zone{"a", "b"}, Log: slog.New(slog.DiscardHandler),
+		Drain: func(context.Context, ...ident.NodeName) error { return nil },
+		Stop: func(_ context.Context, name ident.NodeName, _ ident.Zone) error {
+			stopped = append(stopped, name)
+			return nil
+		},
+	}
+	status := &admin.Status{Nodes: []admin.NodeStatus{
+		{Name: "n0", Zone: "a", State: "active"},
+		{Name: "n2", Zone: "a", State: "draining", Leaving: true},
+		{Name: "n3", Zone: "b", State: "draining", Leaving: true},
+	}}
+	if err := fleet.Resize(t.Context(), status, 1); err != nil || !slices.Equal(stopped, []ident.NodeName{"n2"}) {
+		t.Errorf("it has stopped %v, and gives %v", stopped, err)
+	}
+}

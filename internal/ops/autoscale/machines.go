@@ -213,7 +213,7 @@ func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 		switch n := nodes[number]; {
 		case number < size, !n.Leaving && !status.Healthy:
 			continue
-		case n.Leaving || n.Spot || n.State == config.Down.String():
+		case n.Spot || n.State == config.Down.String():
 		case serving(n) && active[n.Zone] > 1:
 			active[n.Zone]--
 		case serving(n) || active[n.Zone] == 0:
