@@ -197,10 +197,15 @@ func (c *Cluster) start(ctx context.Context, target string) error {
 			return p.await(ctx, tether.Ready)
 		}
 		err := p.await(ctx, tether.Listening)
-		if g, _ := p.look(); g.stage == tether.Finished {
+		if g, _ := p.look(); err == nil || g.stage == tether.Finished {
 			return nil // a node that was leaving may have nothing left to do
 		}
-		return err
+		return c.whileUp(ctx, func(s *state) error {
+			if p.number >= s.Options.Nodes {
+				return nil // Scale ends a surplus node as soon as it sees that run.
+			}
+			return err
+		})
 	})
 }
 
