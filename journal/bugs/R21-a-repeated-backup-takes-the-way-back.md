@@ -7,6 +7,7 @@
 **Cause.** A repeat stores the shards' present checkpoints, and replaced any catalog of the same snapshot.
 
 **Fix.** It replaces only a catalog of the same level, and otherwise takes the next free name. We passed over a refusal, since that would also bar the mending of the old backup's packs.
+A tester then saw `--verify` succeed beside damage to the old backup's own metadata. It now examines that backup as a restore would, and fails if it is not whole.
 
 **Cost.** From the code: one more catalog and its metadata, which counts towards `--keep`.
 

@@ -104,7 +104,31 @@ func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	if err := v.commit(ctx, t, c); err != nil {
 		return "", err
 	}
-	return c.name(), o.Cluster.NoteBackup(ctx, taken, o.Waiting)
+	if err := o.Cluster.NoteBackup(ctx, taken, o.Waiting); err != nil || !o.Verify {
+		return c.name(), err
+	}
+	return c.name(), o.verifyWayBack(ctx, v, c)
+}
+
+// verifyWayBack reads the metadata of the same snapshot's backup from before an upgrade, which the new one does not share.
+func (o BackupOptions) verifyWayBack(ctx context.Context, v *vault, repeat *catalog) error {
+	all, err := v.readAll(ctx, keptPrefix)
+	i := slices.IndexFunc(all, func(c *catalog) bool { return c.Snapshot == repeat.Snapshot && c.Level != repeat.Level })
+	if err != nil || i < 0 {
+		return err
+	}
+	source, err := Open(ctx, o.Target, all[i].name())
+	if err != nil {
+		return err
+	}
+	plan, err := Options{Source: source, Target: bucket.NewMemory(bucket.MemoryOptions{}), Random: o.Random, Log: o.Log}.Examine(ctx)
+	if err == nil && len(plan.Flaws()) > 0 {
+		err = fmt.Errorf("it is damaged, and cannot be made again:\n%v", plan.Flaws())
+	}
+	if err != nil {
+		return fmt.Errorf("backup %s is sound, but %s, from before the upgrade, cannot be restored: %w", repeat.name(), all[i].name(), err)
+	}
+	return nil
 }
 
 // deleteLeftovers deletes the snapshots of earlier backups, whose names begin alike.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -267,12 +268,21 @@ func TestARepeatAfterAnUpgradeLeavesTheWayBack(t *testing.T) {
 		s.ok(s.Admin().CreateSnapshot(s.ctx, "before", nil))
 		o := restore.BackupOptions{Target: s.NewBucket(), Snapshot: "before", Verify: true}
 		old := s.mustBackUp(o)
+		metadata := s.newestRun(o.Target)
 		s.ok(s.Finalize(s.ctx))
+		for i := range 12 { // so that the shard merges that run away
+			s.put(fmt.Sprint(i), "later")
+			s.ok(s.Admin().Flush(s.ctx, nil))
+		}
 		s.mustBackUp(o)
 		must(restore.Prune(s.ctx, o.Target, 2, s.mustBackUp(o)))
 		must(s.tryRestore(o.Target, old))
 		if restored := must(admin.Config(s.ctx, s.target)).Level; restored != level.Current-1 {
 			s.Errorf("the backup from before the upgrade has level %v", restored)
+		}
+		s.alter(o.Target, metadata, func(run []byte) []byte { return make([]byte, len(run)) })
+		if _, _, err := s.backUpRunning(s.ctx, o); err == nil || !strings.Contains(err.Error(), old+", from before the upgrade") {
+			s.Errorf("with that backup damaged, a repeat gives %v", err)
 		}
 	})
 }
