@@ -18,3 +18,9 @@ An unseen `fallocate` likewise sends the very SETATTR of `chown(-1, -1)`. There 
 
 **Test.** `mount.TestAFileWithCapabilitiesLosesItsSetIDBitsAsOnADisk` and `TestAWriteByAStrangerClearsASetGIDBitThatAnotherMountHasSet` fail without the fixes. `TestAnUnseenWriteByAMemberKeepsTheSetGIDBit` failed with the attempt.
 `TestAnUnseenWriteByAStrangerClearsTheSetGIDBit` is marked as expected to fail.
+
+## A fourth case, open
+
+A tester of the fixes, a model, found that `fchown(-1, -1)` of a set-id file succeeds for a user who does not own it, and removes its capabilities. A disk gives EPERM, and keeps them.
+By reading, `fuse_setattr` in `fs/fuse/dir.c` drops the change of mode that would have needed the owner. Where it sees the call, the mount could refuse both requests. There was no time to try that.
+`TestAStrangersEmptyChownOfASetIDFileIsRefused` is marked as expected to fail.

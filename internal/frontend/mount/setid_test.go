@@ -64,3 +64,13 @@ func TestAWriteByAStrangerClearsASetGIDBitThatAnotherMountHasSet(t *testing.T) {
 		wantEqual(t, "whether the bit stays for a "+name, a.stat(name).Mode&unix.S_ISGID != 0, groups != nil)
 	}
 }
+
+func TestAStrangersEmptyChownOfASetIDFileIsRefused(t *testing.T) {
+	knownbug.Open(t, "X36", "whether it is refused is false")
+	needRoot(t)
+	a, _ := twoMounts(t)
+	fd := int(a.open("file", os.O_WRONLY|os.O_CREATE).Fd())
+	must(t, unix.Fchmod(fd, 0o6777))
+	err := as(present, present, nil, func() error { return unix.Fchown(fd, -1, -1) })
+	wantEqual(t, "whether it is refused", os.IsPermission(err), true)
+}
