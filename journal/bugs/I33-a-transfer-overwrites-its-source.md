@@ -10,6 +10,8 @@
 
 **Tests.** `mount.TestATransferThroughAMountNeverDeletesItsOwnSource` has nine more nestings, and was seen to fail without the fix.
 
+**What the first fix broke.** A second tester found two regressions. A restored tree has the inode numbers and change times of its original, so a copy back from it was refused. A job now asks the mount which cluster it shows. And an export opened every mount below its target, so it hung on one that did not answer. It now looks at one only when the walk comes there. The tests are `transfer.TestARestoredTreeIsNotTakenForTheTarget` and `TestAMountBelowTheTargetIsLeftAloneUnlessTheWalkComesThere`.
+
 **Cost.** One read of the mount table and a few listings, by reasoning.
 
 **Limits.** A refused job has already made its empty target folder. A gateway that shows other inode numbers than the tree's hides the nesting.

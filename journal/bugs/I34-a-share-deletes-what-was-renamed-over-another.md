@@ -6,7 +6,7 @@
 
 **Cause.** The search of [I24](I24-a-move-between-shares.md) looked only at names that the target lacked. It also let the deletion go on if it could not describe a file. The seeded model judged only the end of all shares, when a later share had made up for the loss.
 
-**Fix.** The search describes every file of the other shares. It copies one that has the size and time of a doomed file, unless the target vouches for its copy. A folder in its way is searched for in the same manner. After a failed search nothing is deleted.
+**Fix.** The search describes every file of the other shares. It copies one that has the size and time of a doomed file, unless the target vouches for its copy. So it does before it deletes a folder that is in the way of such a file, or of a hard link, which a second tester found to lose files too. After a failed search nothing is deleted.
 
 **Tests.** `transfer.TestAShareCopiesAFileThatHasTakenThePlaceOfAnother` and `TestAShareDeletesNothingIfItCannotTellWhatHasMoved`. Each seed of `TestSeeds` now ends with such renames, and judges each share by itself. All three were seen to fail without the fix, the last in 7 of 10 seeds. With it, 150 seeds pass.
 

@@ -163,6 +163,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 			ReadOnly:   opts.Credential.Identity().Role == creds.ReadOnly,
 			SquashRoot: opts.Credential.Identity().SquashRoot,
 			Root:       opts.Credential.Identity().Root(),
+			Cluster:    opts.Credential.Cluster(),
 			Capacity:   nominalCapacity,
 		},
 	}
@@ -285,6 +286,7 @@ type Facts struct {
 	SquashRoot bool      // owners take user and group 0 for nobody
 	Capacity   uint64    // in bytes, all free: nominal, since a bucket has no end
 	Root       ident.Ino // of the tree, or of the one project that the credential reaches
+	Cluster    ident.Cluster
 }
 
 // Facts needs no message.

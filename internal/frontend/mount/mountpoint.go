@@ -40,13 +40,22 @@ func IsServed(dir string, credential *creds.Credential) bool {
 
 // IsOfCluster reports whether a mount, which has the folder dir, shows a cluster's tree.
 func IsOfCluster(info *mountinfo.Info, dir string, cluster ident.Cluster) bool {
-	label := []byte(info.Source)
-	want := fmt.Appendf(nil, "%s-%v-", subtype, cluster)
-	if !bytes.HasPrefix(label, want) {
-		label = make([]byte, 256)
-		_, _ = unix.Getxattr(dir, labelXattr, label) // A failure leaves it blank.
+	if isLabelOf([]byte(info.Source), cluster) {
+		return true
 	}
-	return bytes.HasPrefix(label, want)
+	shows, _ := ShowsCluster(dir, cluster)
+	return shows
+}
+
+// ShowsCluster reports whether a folder is in a mount of a cluster, and whether it names any cluster.
+func ShowsCluster(dir string, cluster ident.Cluster) (shows, labelled bool) {
+	label := make([]byte, 256)
+	_, err := unix.Getxattr(dir, labelXattr, label) // A failure leaves it blank.
+	return isLabelOf(label, cluster), err == nil
+}
+
+func isLabelOf(label []byte, cluster ident.Cluster) bool {
+	return bytes.HasPrefix(label, fmt.Appendf(nil, "%s-%v-", subtype, cluster))
 }
 
 // ShownIno returns the st_ino of an inode in a snapshot, or with zero in the live tree.

@@ -31,6 +31,8 @@ type deletions struct {
 	waiting []deletion
 	// blocked has the paths of the blocked entries.
 	blocked map[string]bool
+	// sought has the paths of the doomed entries whose originals a share has searched for.
+	sought map[string]bool
 	// uncopied has the originals whose copies have failed.
 	uncopied []*node
 	// unsearched is set if a share could not look everywhere for the files that have moved.
@@ -93,10 +95,10 @@ func (j *Job) startDeletions(ctx context.Context) bool {
 	if j.deletions.waiting = nil; len(waiting) == 0 || ctx.Err() != nil {
 		return false
 	}
+	if !j.DryRun && j.Shares > 1 {
+		j.copyMoved(ctx, waiting)
+	}
 	if !j.DryRun && !waiting[0].folder.everyShare {
-		if j.Shares > 1 {
-			j.copyMoved(ctx, waiting)
-		}
 		j.finishLinks(ctx, false)
 	}
 	late := j.findLatecomers(ctx)

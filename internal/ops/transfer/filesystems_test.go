@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -300,5 +302,78 @@ func TestAMissingMountBelowTheSourceIsNotTakenForAnEmptiedFolder(t *testing.T) {
 
 		mount()
 		s.wantChanges(s.in(whole), "delete show/frame", "update show")
+	})
+}
+
+func TestAMountBelowTheTargetIsLeftAloneUnlessTheWalkComesThere(t *testing.T) {
+	s := localStudio(t)
+	s.sh("touch frame; mkdir ../out/other")
+	var asked atomic.Bool
+	mountRoot(t, s.local("out/other"), &watchedRoot{asked: &asked})
+	asked.Store(false)
+	if s.copyLocally(plain); asked.Load() {
+		t.Error("the job has asked the mount, which might not have answered")
+	}
+}
+
+// watchedRoot notes a stat by this process.
+type watchedRoot struct {
+	fusefs.Inode
+	asked *atomic.Bool
+}
+
+func (r *watchedRoot) Getattr(ctx context.Context, _ fusefs.FileHandle, _ *fuse.AttrOut) syscall.Errno {
+	caller, _ := fuse.FromContext(ctx)
+	if unix.Tgkill(os.Getpid(), int(caller.Pid), 0) == nil {
+		r.asked.Store(true)
+	}
+	return 0
+}
+
+func mountRoot(t *testing.T, dir string, root fusefs.InodeEmbedder) {
+	server, err := fusefs.Mount(dir, root, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true}, RootStableAttr: &fusefs.StableAttr{Ino: uint64(ident.Root)}})
+	if err != nil {
+		t.Skip("it needs FUSE:", err)
+	}
+	t.Cleanup(func() {
+		if err := server.Unmount(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// twinRoot stands for a mount of a tree.
+type twinRoot struct {
+	fusefs.Inode
+	cluster atomic.Uint64
+	ctime   atomic.Int64
+}
+
+func (r *twinRoot) Getattr(_ context.Context, _ fusefs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	out.SetTimes(nil, nil, new(time.Unix(0, r.ctime.Load())))
+	return 0
+}
+
+func (r *twinRoot) Getxattr(_ context.Context, name string, value []byte) (uint32, syscall.Errno) {
+	if name != "system.shoal.mount" {
+		return 0, syscall.ENODATA
+	}
+	return uint32(copy(value, "shoal-"+ident.Cluster(r.cluster.Load()).String()+"-1")), 0
+}
+
+func TestARestoredTreeIsNotTakenForTheTarget(t *testing.T) {
+	dir, twin := t.TempDir(), new(twinRoot)
+	mountRoot(t, dir, twin)
+	withStudio(t, withACLs, func(s studio) {
+		root, _, err := s.mover.Stat(s.ctx, ident.Root)
+		s.must(err)
+		twin.ctime.Store(int64(root.Ctime))
+		own := uint64(s.mover.Facts().Cluster)
+		for _, cluster := range []uint64{own, own + 1} {
+			twin.cluster.Store(cluster)
+			if err := newOutcome(transfer.Options{DryRun: true}).Import(s.ctx, s.mover, s.user, dir, "/"); (err != nil) != (cluster == own) {
+				s.Errorf("an import from cluster %x into %x gives %v", cluster, own, err)
+			}
+		}
 	})
 }

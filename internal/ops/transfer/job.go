@@ -94,6 +94,8 @@ type Job struct {
 	Counts Counts
 
 	source, target side
+	// bare has them without any standIn or dryRun.
+	bare struct{ source, target side }
 	// standIn is for tests, which put a source that fails in the place of a sound one.
 	standIn   func(side) side
 	tops      struct{ from, to *node }
@@ -103,8 +105,9 @@ type Job struct {
 	partials  partials
 	// crew is the group that the folder above the target gives to all that is made in it, or nil.
 	crew *uint32
-	// entrances are the folders through which the target may lead into the source.
-	entrances []*node
+	// sourceRoots has the source's top, and the selected mounts below it. targetMounts has the paths of those below the target's.
+	sourceRoots  []*node
+	targetMounts []string
 
 	files          chan func()
 	folders, bytes *semaphore.Weighted
@@ -206,7 +209,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 	if j.excluded, err = newExclusions(j.Exclude); err != nil {
 		return err
 	}
-	j.tops.from, j.tops.to = new(*from), new(*to)
+	j.tops.from, j.tops.to, j.bare.source, j.bare.target = new(*from), new(*to), j.source, j.target
 	if err := j.checkNesting(ctx); err != nil {
 		return err
 	}
@@ -225,7 +228,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 		j.pass(from, "the list is empty, so nothing in it is copied")
 	}
 	j.files, j.folders, j.bytes = make(chan func()), semaphore.NewWeighted(foldersAtOnce), semaphore.NewWeighted(bytesAtOnce)
-	j.links.waiting, j.deletions.blocked = map[linkedFile]names{}, map[string]bool{}
+	j.links.waiting, j.deletions.blocked, j.deletions.sought = map[linkedFile]names{}, map[string]bool{}, map[string]bool{}
 	var workers sync.WaitGroup
 	for range filesAtOnce {
 		workers.Go(func() {

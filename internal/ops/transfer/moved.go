@@ -16,8 +16,6 @@ type moveSearch struct {
 
 	mu    sync.Mutex
 	found []*node
-	// inTheWay has the folders that must go before what is found can be copied.
-	inTheWay []*node
 }
 
 // copyMoved comes before a share deletes. A file may have moved into a folder of another share, which may have run already or may
@@ -26,19 +24,16 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
 	s := &moveSearch{job: j, doomed: map[look]bool{}}
 	for _, d := range waiting {
 		for _, e := range d.doomed {
-			j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
+			if path := e.old.path(); !j.deletions.sought[path] {
+				j.deletions.sought[path] = true
+				j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
+			}
 		}
 	}
-	s.tasks.Wait()
-	for sought := 0; sought < len(s.doomed); s.tasks.Wait() {
-		sought, s.found, s.inTheWay = len(s.doomed), nil, nil
+	if s.tasks.Wait(); len(s.doomed) > 0 {
 		s.search(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: j.Only})
-		s.tasks.Wait()
-		for _, old := range s.inTheWay {
-			s.noteDoomed(ctx, old)
-		}
 	}
-	if len(s.found) == 0 {
+	if s.tasks.Wait(); len(s.found) == 0 {
 		return
 	}
 	moved := new(Selection)
@@ -91,8 +86,10 @@ func (s *moveSearch) search(ctx context.Context, f *folder) {
 		}
 		e.old = copies[e.name]
 		mayLackCopy := e.old == nil || !mine
-		if mustDescribe := e.from.Type() == 0 || mayLackCopy && !e.from.IsDir(); mustDescribe && !s.check(ctx, e.from, j.source.describe(ctx, e.from)) {
-			return
+		if mustDescribe := e.from.Type() == 0 || mayLackCopy && !e.from.IsDir(); mustDescribe {
+			if err := j.source.describe(ctx, e.from); !e.from.stated && !s.check(ctx, e.from, err) { // Its size and its time will do.
+				return
+			}
 		}
 		if e.from.IsDir() {
 			j.descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: e.old, only: e.only()}) })
@@ -108,9 +105,7 @@ func (s *moveSearch) noteUnlessCopied(ctx context.Context, e *entry) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.found = append(s.found, e.from); e.old != nil && e.old.IsDir() {
-		s.inTheWay = append(s.inTheWay, e.old)
-	}
+	s.found = append(s.found, e.from)
 }
 
 func (s *moveSearch) check(ctx context.Context, n *node, err error) (ok bool) {

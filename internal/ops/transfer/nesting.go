@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 )
 
 // This file keeps a job from changing its source. The local tree may show the cluster's, at its top or at any mount below that.
@@ -21,26 +22,33 @@ import (
 var errInsideItself = errors.New("one of the two trees is inside the other, through a mount")
 
 // checkNesting comes before any change. It refuses a target that is within what is selected of the source. Otherwise the target
-// can lead into the source only through a top or a mount, and it notes those in j.entrances.
+// can lead into the source only through a top or a mount, and it notes those.
 func (j *Job) checkNesting(ctx context.Context) error {
-	if j.entrances = []*node{j.tops.from}; j.tops.to.Ino == 0 || j.tops.from.Snapshot != 0 {
+	if j.sourceRoots = []*node{j.tops.from}; j.tops.to.Ino == 0 || j.tops.from.Snapshot != 0 {
 		return nil
 	}
-	sources, err1 := j.rootsOf(ctx, j.source, j.tops.from)
-	targets, err2 := j.rootsOf(ctx, j.target, j.tops.to)
+	inSource, err1 := mountsIn(j.source)
+	inTarget, err2 := mountsIn(j.target)
 	if err := cmp.Or(err1, err2); err != nil {
 		return fmt.Errorf("the mounts below the local folder cannot be listed: %w", err)
 	}
-	j.entrances = sources
-	for _, to := range targets {
-		for _, from := range sources {
-			switch found := j.findTarget(ctx, from, to, j.wayTo(ctx, from, to)); {
-			case found == nil:
-			case to.parent == nil:
-				return fmt.Errorf("%w: the target is the source's folder %q, so choose another", errInsideItself, found.path())
-			default:
-				j.entrances = append(j.entrances, found)
-			}
+	j.targetMounts = inTarget // None is opened until the walk comes there, since it may not answer.
+	for _, path := range inSource {
+		if root := j.findSelected(ctx, path); root != nil { // The walk reports any that is out of reach.
+			j.sourceRoots = append(j.sourceRoots, root)
+		}
+	}
+	if found := j.findInSource(ctx, j.tops.to); found != nil {
+		return fmt.Errorf("%w: the target is the source's folder %q, so choose another", errInsideItself, found.path())
+	}
+	return nil
+}
+
+// findInSource returns the folder of the source that is the target's top or one of its mounts, or nil.
+func (j *Job) findInSource(ctx context.Context, to *node) *node {
+	for _, from := range j.sourceRoots {
+		if found := j.findTarget(ctx, from, to, j.wayTo(ctx, from, to)); found != nil {
+			return found
 		}
 	}
 	return nil
@@ -48,56 +56,72 @@ func (j *Job) checkNesting(ctx context.Context) error {
 
 // checkNotSource takes a described folder of the target, before anything in it is changed.
 func (j *Job) checkNotSource(ctx context.Context, to *node) error {
-	if slices.ContainsFunc(j.entrances, func(from *node) bool { return j.isSameFolder(ctx, from, to) }) {
+	if slices.ContainsFunc(j.sourceRoots, func(from *node) bool { return j.isSameFolder(ctx, from, to) }) ||
+		len(j.targetMounts) > 0 && slices.Contains(j.targetMounts, to.path()) && j.findInSource(ctx, to) != nil {
 		return errInsideItself
 	}
 	return nil
 }
 
-// isSameFolder reports whether a folder of the source is one of the target. A mount shows the cluster's inode numbers and change
-// times, but its root has another name. The source is looked at before and after the target, in case the folder is busy.
+// isSameFolder reports whether a folder of the source is one of the target. A mount shows the cluster's inode numbers, but a
+// restored tree has the same, so it asks which cluster the mount is of.
+//
+// A gateway does not say that. It then goes by the name or the change time, unless the one is the other's copy, which may well
+// have both. The source is looked at before and after the target, in case the folder is busy.
 func (j *Job) isSameFolder(ctx context.Context, from, to *node) bool {
 	if from.Ino != to.Ino || from.Snapshot != 0 {
 		return false
+	} else if same, known := showsCluster(j.bare.source, from, j.bare.target); known {
+		return same
+	} else if same, known := showsCluster(j.bare.target, to, j.bare.source); known || from.path() == to.path() {
+		return same
 	}
 	before, err1 := describeAgain(ctx, j.source, from)
 	between, err2 := describeAgain(ctx, j.target, to)
 	after, err3 := describeAgain(ctx, j.source, from)
-	nameTells := from.name == to.name && from.path() != to.path() // Every copy has its original's name.
-	return nameTells || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
+	return from.name == to.name || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
 }
 
-// rootsOf returns a top, and the selected folders below it on which something is mounted. The walk reports any that is out of reach.
-func (j *Job) rootsOf(ctx context.Context, tree side, top *node) ([]*node, error) {
-	roots := []*node{top}
+// showsCluster reports whether a folder of one side is in a mount of the other, if it is in a mount of any cluster.
+func showsCluster(tree side, dir *node, other side) (shows, known bool) {
+	l, isLocal := tree.(*local)
+	if c, isCluster := other.(*cluster); isLocal && isCluster {
+		_ = l.in(dir, func(fd int) error { // After a failure it is not known.
+			shows, known = mount.ShowsCluster(pathOf(fd), c.client.Facts().Cluster)
+			return nil
+		})
+	}
+	return shows, known
+}
+
+// mountsIn returns the paths below a side's top on which something is mounted.
+func mountsIn(tree side) (paths []string, _ error) {
 	l, isLocal := tree.(*local)
 	if !isLocal {
-		return roots, nil
+		return nil, nil
 	}
 	absolute, err := os.Readlink(pathOf(l.top))
 	if err != nil {
 		return nil, err
 	}
 	mounts, err := mountinfo.GetMounts(nil)
-	for _, mount := range mounts {
-		inside, _ := filepath.Rel(absolute, mount.Mountpoint) // It is empty if there is none.
-		if inside == "." || !filepath.IsLocal(inside) || mount.FSType == "autofs" {
-			continue
-		}
-		if root := j.findSelected(ctx, tree, top, inside); root != nil {
-			roots = append(roots, root)
+	for _, info := range mounts {
+		inside, _ := filepath.Rel(absolute, info.Mountpoint) // It is empty if there is none.
+		if inside != "." && filepath.IsLocal(inside) && info.FSType != "autofs" {
+			paths = append(paths, inside)
 		}
 	}
-	return roots, err
+	return paths, err
 }
 
-// findSelected returns the folder at a path, or nil if the job does not come there.
-func (j *Job) findSelected(ctx context.Context, tree side, dir *node, path string) *node {
+// findSelected returns the source's folder at a path, or nil if the job does not come there.
+func (j *Job) findSelected(ctx context.Context, path string) *node {
+	dir := j.tops.from
 	for name := range strings.SplitSeq(path, "/") {
 		if dir == nil || !j.Only.of(dir).reaches(name) || j.excluded.match(name) {
 			return nil
 		}
-		dir, _ = findFolder(ctx, tree, dir, name)
+		dir, _ = findFolder(ctx, j.source, dir, name)
 	}
 	return dir
 }
@@ -105,12 +129,12 @@ func (j *Job) findSelected(ctx context.Context, tree side, dir *node, path strin
 // wayTo returns which folders below a root of the source may lead to a root of the target, or nil if none can.
 func (j *Job) wayTo(ctx context.Context, from, to *node) (mayLead func(*node) bool) {
 	var way []ident.Ino
-	if c, imports := j.target.(*cluster); imports && isOn(j.source, from, mayShowCluster...) {
+	if c, imports := j.bare.target.(*cluster); imports && isOn(j.bare.source, from, mayShowCluster...) {
 		var whole bool
-		if way, whole = c.climb(ctx, to.Ino); !whole && isOn(j.source, from, unix.FUSE_SUPER_MAGIC) {
+		if way, whole = c.climb(ctx, to.Ino); !whole && isOn(j.bare.source, from, unix.FUSE_SUPER_MAGIC) {
 			return func(*node) bool { return true } // The mount's credential may reach higher than the job's.
 		}
-	} else if c, exports := j.source.(*cluster); exports && isOn(j.target, to, mayShowCluster...) {
+	} else if c, exports := j.bare.source.(*cluster); exports && isOn(j.bare.target, to, mayShowCluster...) {
 		way, _ = c.climb(ctx, to.Ino)
 	}
 	if way == nil {

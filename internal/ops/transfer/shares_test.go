@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
 )
 
@@ -102,9 +104,10 @@ func TestAShareLeavesAFolderThatItCannotOpenToItsOwnShare(t *testing.T) {
 
 func TestAShareCopiesAFileThatHasTakenThePlaceOfAnother(t *testing.T) {
 	for name, c := range map[string]struct{ before, after string }{
-		"a file":         {"echo older > pub/final", "mv work/v2 pub/final"},
-		"a file like it": {"echo v1 $i > pub/final; touch -r work/v2 pub/final", "mv work/v2 pub/final"},
-		"a moved folder": {"mkdir pub/final; echo v1 $i > pub/final/a; touch -d @${i}50 pub/final/a", "mv pub/final old; mv work/v2 pub/final"},
+		"a file":                    {"echo older > pub/final", "mv work/v2 pub/final"},
+		"a file like it":            {"echo v1 $i > pub/final; touch -r work/v2 pub/final", "mv work/v2 pub/final"},
+		"a moved folder":            {"mkdir pub/final; echo v1 $i > pub/final/a; touch -d @${i}50 pub/final/a", "mv pub/final old; mv work/v2 pub/final"},
+		"a moved folder, by a link": {"mkdir pub/final; echo v1 $i > pub/final/a; touch -d @${i}50 pub/final/a", "mv pub/final old; ln work/v2 pub/final"},
 	} {
 		for share := range 3 {
 			s := localStudio(t)
@@ -136,5 +139,20 @@ func TestAShareDeletesNothingIfItCannotTellWhatHasMoved(t *testing.T) {
 		if s.must(o.CopyLocally(s.ctx, s.local("old"), s.local("out"))); o.Counts.Deleted.Load() > 0 {
 			t.Errorf("share %d has made the changes %q", share, o.changed)
 		}
+	}
+}
+
+func TestAShareDeletesBesideAFileWhoseAttributesItCannotRead(t *testing.T) {
+	s := localStudio(t)
+	s.sh("for i in 1 2 3 4 5 6; do mkdir $i; echo gone > $i/gone; done; mkdir odd ../private; touch ../private/plate")
+	s.copyLocally(plain)
+	s.must(unix.Mount(s.local(s.mountOddly("private", oddities{hasNFS4ACLs: true})), s.local("old/odd"), "", unix.MS_BIND, ""))
+	defer func() { s.must(unix.Unmount(s.local("old/odd"), unix.MNT_DETACH)) }()
+	s.sh("rm */gone")
+	for share := range 2 {
+		s.must(newOutcome(transfer.Options{Delete: true, Share: share, Shares: 2}).CopyLocally(s.ctx, s.local("old"), s.local("out")))
+	}
+	if left := s.sh("find ../out -name gone"); left != "" {
+		t.Errorf("these are left: %q", left)
 	}
 }
