@@ -9,6 +9,6 @@
 **Fix.** It replaces only a catalog of the same level, and otherwise takes the next free name. We passed over a refusal, since that would also bar the mending of the old backup's packs.
 A tester then saw `--verify` succeed beside damage to the old backup's own metadata. It now examines that backup as a restore would, and fails if it is not whole.
 
-**Cost.** From the code: one more catalog and its metadata, which counts towards `--keep`.
+**Cost.** From the code: one more catalog and its metadata, which counts towards `--keep`. A further repeat adds a third if a later snapshot has been backed up in between.
 
 **Test.** `restore.TestARepeatAfterAnUpgradeLeavesTheWayBack`, seen to fail without the fix.

@@ -19,7 +19,7 @@ func (p *plan) followUpgrade(now time.Time) {
 		}
 	}
 	// An earlier release may have set it for its own level, unless the tree has that already. Its commands drop FinalizeTo.
-	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current && p.Level < level.Current-1 {
+	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current && p.Level < level.Previous {
 		p.FinalizeAt, p.changed = 0, true
 	}
 	if p.FinalizingIsDue(now) {

@@ -146,7 +146,7 @@ func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
 func TestACommandOfThePreviousReleaseCallsOffNoFinalizing(t *testing.T) {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()
-	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Current-1, level.Current-1, 1 // It has dropped FinalizeTo.
+	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Previous, level.Previous, 1 // It has dropped FinalizeTo.
 	if m.run(time.Second); m.c.FinalizeAt != 1 {
 		t.Errorf("the time is %d", m.c.FinalizeAt)
 	}
