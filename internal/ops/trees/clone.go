@@ -243,7 +243,7 @@ func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, 
 		return copied, err
 	}
 	outdated := false // The first copy may be older than this name.
-	if c.checksPlaces() && first.copied != from.state() && first.from.Version < from.Version {
+	if c.checksPlaces() && differsInBytesOrRights(*first.from, &from.Attr) && first.from.Version < from.Version {
 		if _, outdated, err = c.hasMoved(ctx, first.from); err != nil {
 			return 0, err
 		}
@@ -255,6 +255,12 @@ func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, 
 	}
 	c.links.CompareAndDelete(from.Ino, first) // The first copy is outdated, or has been dropped.
 	return c.copyOrLink(ctx, from, dir, name)
+}
+
+// differsInBytesOrRights leaves times and extended attributes out, since they are not worth splitting a hard link for.
+func differsInBytesOrRights(was fsop.Attr, now *fsop.Attr) bool {
+	was.Atime, was.Mtime = now.Atime, now.Mtime
+	return stateOf(&was) != stateOf(now)
 }
 
 func (c *cloning) copyFile(ctx context.Context, from original, dir ident.Ino, name string) (ident.Ino, state, error) {
