@@ -19,10 +19,19 @@ The first version stored the mark as a position, and compared it with the file's
 **What is left.** A write that no checkpoint describes leaves the bucket as if it had never been made. If its writer is gone, or is slower to reach the shard than the rename, nothing can tell the file from a whole one.
 A Go client that no longer knows which file a name stands for is like another worker here.
 
+**Why no fix is possible for that.** Take two runs. In both, a file is written, closed and flushed. In the second, a worker then opens it again and writes, while no node can reach the bucket. In both, that worker and all the journals are then lost.
+The buckets are equal, and nothing else is left. So a rename must get the same answer in both runs, and to refuse it would bar every flushed file.
+Only a note in the bucket before a write is answered could tell them apart. But writes must go on while the bucket is down.
+
+**A salvage also undid the notes of a refused write.** This was a gap in the fixes of X9 and F33, which a developer, a model, reasoned and then staged. With `--save-on-close`, a write was refused for a quota, and a salvage lost the owner's mark.
+Any worker could then rename the short file. So could its writer, which took the version that the salvage had raised for a rerun.
+The client now remembers the mark as it does a write, and the mount counts only a version above the last salvage's. That costs one call for the rename of such a file.
+`mount.TestASalvageDoesNotMendAFileThatHasLostAnUnsavedWrite` and `fsck.TestNobodyPublishesAFileWhoseMarkOfARefusedWriteASalvageHasLost` both failed before.
+
 **A new file does leave a trace.** Under `--when-read-only` it is marked until its maker has closed it. If a salvage finds the mark, the file is now refused like a short one, at no cost to any call. That also bars a whole file whose close alone was lost.
 
 We built the same for every new file, and did not keep it. In `bench create-own` the servers took 6.8 operations for each file where they had taken 4.0, and made 703, 667 and 647 files a second against 661, 794 and 741, in alternating runs on a busy machine.
-Three tests of the salvage failed, since whole files of a client that tells of no close were barred however old they were. A create would have to promise its close. That is left to try. It cannot help a file that was opened again.
+Three tests of the salvage failed, since whole files of a client that tells of no close were barred however old they were. A create would have to promise its close. That was not built. It cannot help a file that was opened again.
 
 | Passed over | Why |
 | --- | --- |

@@ -38,7 +38,10 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 		err = syscall.EIO
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) && level.Pleas.Open(l.client.Level()) {
-		_, _ = call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name) // The caller hears of the loss either way.
+		// The mark counts as a write, so the client tells of it again if a salvage loses it.
+		if mark, err := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name); err == nil && mark.Version != 0 {
+			l.client.drafts.wrote(*mark)
+		}
 	}
 	l.client.forecast.wrote(l.name.Ino, result.Attr.Size)
 	return result.Attr, err

@@ -57,6 +57,18 @@ func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
 	return f.CheckKept(ctx, user, inode.Version)
 }
 
+// IsWrittenSince reports whether a file's bytes are known to have changed since a version, and since any salvage, which
+// raises every version too.
+func (c *Client) IsWrittenSince(ctx context.Context, file fsop.FileVersion) bool {
+	now, _, err := c.Stat(ctx, file.Ino)
+	if err != nil || now.DataVersion <= file.Version {
+		return false
+	}
+	shard := file.Ino.Shard()
+	reply, err := call(ctx, c, fsop.CheckDrafts, shard, &fsop.DraftsRequest{Shard: shard})
+	return err == nil && now.DataVersion > reply.SalvagedAt
+}
+
 // RuleNoReadAcrossUndo keeps a reader from mixing what it had before a salvage with older bytes.
 var RuleNoReadAcrossUndo = rule.Declare("a descriptor from before a salvage reads nothing of a file in which that undid a write")
 

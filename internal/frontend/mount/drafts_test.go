@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +65,22 @@ func TestARenameThatOutlastsAServingProcessAndASalvageIsRefused(t *testing.T) {
 		time.Sleep(time.Second) // A rename that goes on later has the same result, so this only sharpens the test.
 	})
 	wantError(t, <-renamed, unix.EIO)
+}
+
+// The salvage loses the owner's mark of the loss, and raises the file's version as a rerun would.
+func TestASalvageDoesNotMendAFileThatHasLostAnUnsavedWrite(t *testing.T) {
+	ctx, c, a, shoal := ownCluster(t)
+	flush, salvage := salvageSteps(ctx, t, c, shoal)
+	a.mkdirs("show")
+	shoal("project", "create", "/show")
+	shoal("project", "quota", "/show", "--bytes", "64KiB")
+	b := mountOf(t, c, mount.RuleSaveAtOnce)
+	file := b.startFrame("show/draft", os.O_WRONLY)
+	flush()
+	add(t, file, strings.Repeat("x", 256<<10))
+	wantError(t, file.Close(), unix.EDQUOT)
+	salvage(func() {})
+	wantError(t, b.rename("show/draft", "show/frame"), unix.EDQUOT)
+	a.write("show/draft", "again")
+	must(t, b.rename("show/draft", "show/frame"))
 }

@@ -276,8 +276,8 @@ func (s *saver) checkWhole(ctx context.Context, n *node) error {
 	defer n.mu.Unlock()
 	if shortAt := u.shortAt; u.Short && shortAt != 0 {
 		n.mu.Unlock()
-		version := s.dataVersion(ctx, n)
-		if n.mu.Lock(); version > shortAt && u.shortAt == shortAt { // Another worker has changed its bytes.
+		mended := s.fs.client.IsWrittenSince(ctx, fsop.FileVersion{Ino: n.ino, Version: shortAt})
+		if n.mu.Lock(); mended && u.shortAt == shortAt {
 			s.noteChange(n)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -119,6 +120,25 @@ func TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite(t *testing.T) {
 		w.c.Close()
 		w.reconnect()
 		w.must(w.c.Rename(w.ctx, root, inRoot("whole", "published")))
+		w.wantRefusedUntilWritten(draft)
+	})
+}
+
+func TestNobodyPublishesAFileWhoseMarkOfARefusedWriteASalvageHasLost(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 109, Shards: 1}, func(w *world) {
+		draft := w.put(ident.Root, "draft", 100)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		writer, err := w.ClientWith(w.ctx, "writer", fsclient.Options{})
+		w.must(err)
+		lease, err := writer.Open(draft).LeaseUnsaved(w.ctx, root)
+		w.must(err)
+		if _, err := lease.WriteNumbered(w.ctx, fsclient.Numbered{Number: 1, Offset: fsop.MaxFileSize}, []byte("lost")); !errors.Is(err, syscall.EFBIG) {
+			w.Fatalf("the write gives %v", err)
+		}
+		w.must(lease.Release(w.ctx))
+		time.Sleep(time.Second)
+		loseJournals(w)
+		time.Sleep(25 * time.Second)
 		w.wantRefusedUntilWritten(draft)
 	})
 }

@@ -30,7 +30,8 @@ var (
 	// Plead goes to any node, which tells the shard's owner that a holder whose renewals are late still lives.
 	Plead = wire.Method[Plea, wire.Empty]{ID: 236, Name: "plead", Role: creds.Client, Confined: wire.NoFiles, Lane: wire.Probe}
 	// LoseWrites says that a write which had been answered under the lease was refused. Nobody can then publish the file as it is.
-	LoseWrites = wire.Method[WriteLease, wire.Empty]{ID: 237, Name: "lose-writes", Role: creds.Client, Confined: wire.ByInodes}
+	// The reply has the position of that mark, or zero if the file has been written since.
+	LoseWrites = wire.Method[WriteLease, FileVersion]{ID: 237, Name: "lose-writes", Role: creds.Client, Confined: wire.ByInodes}
 )
 
 // Plea is for all of a client's leases with Unsaved on one shard. It lasts for WriteLeaseTerm.

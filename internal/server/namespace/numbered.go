@@ -49,11 +49,12 @@ func (n *inode) takeTurn(w *fsop.Write) (repeated bool, _ error) {
 }
 
 // LoseWrites marks a file as short of a write under a lease, unless somebody has changed its bytes since that was broken.
-func (t *Txn) LoseWrites(lease fsop.WriteLease) error {
+// It returns the position of the mark, or zero.
+func (t *Txn) LoseWrites(lease fsop.WriteLease) (marked ident.Pos, _ error) {
 	node, open, err := t.leased(lease)
-	if !node.Short && (open && node.Unsaved || node.Broken != 0 && node.Broken == lease.Grant) {
-		node.Short = true
+	if open && node.Unsaved || node.Broken != 0 && node.Broken == lease.Grant {
+		node.Short, t.Summary.LastChange, marked = true, t.pos, t.pos
 		t.putRow(inodeKey(node.Ino), &node)
 	}
-	return err
+	return marked, err
 }

@@ -27,7 +27,11 @@ func servePleas(h *Host) {
 		o.liveness.pleas[plea.Client] = h.Clock.Now()
 		return &wire.Empty{}, nil
 	})
-	handle(h, fsop.LoseWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, func(o *owner, ctx context.Context, lease *fsop.WriteLease) (*wire.Empty, error) {
-		return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Build: func(t *namespace.Txn) error { return t.LoseWrites(*lease) }})
+	handle(h, fsop.LoseWrites, func(l *fsop.WriteLease) ident.Shard { return l.Ino.Shard() }, func(o *owner, ctx context.Context, lease *fsop.WriteLease) (*fsop.FileVersion, error) {
+		mark := &fsop.FileVersion{Ino: lease.Ino}
+		return mark, o.commits.Propose(ctx, &commit.Proposal{Exempt: true, Build: func(t *namespace.Txn) (err error) {
+			mark.Version, err = t.LoseWrites(*lease)
+			return err
+		}})
 	})
 }
