@@ -15,4 +15,4 @@ But asynchronous requests are handled in any order, and the owner took a lower n
 
 **Cost.** Each overwrite takes one or two more looks at `/proc`, which was not timed. An overwrite through overlayfs now counts as an unseen call. A mount of 0.4.0 keeps the bug, since its repeats look like its new writes.
 
-**Tests.** `mount.TestAnAsynchronousWriteIsNotTakenForItsThreadsNextCall` and `fsclient.TestAFreshWriteIsNeverPassedOver`. The second part has no test of its own. The tester's script lost nothing in 20 frames.
+**Tests.** `mount.TestAnAsynchronousWriteIsNotTakenForItsThreadsNextCall` and `fsclient.TestAFreshWriteIsNeverPassedOver`. `mount.TestAnOvertakenWriteIsNotTakenForARepeat` is for the second part. The tester's script lost nothing in 20 frames.

@@ -110,10 +110,12 @@ func (w *writeRequest) unseenCall(mayBeEnd, isPlain bool) (writeCall, error) {
 // fit returns the call of one of the thread's transfers, if the request is known to belong to it and that makes a difference.
 func (w *writeRequest) fit(t *thread.Transfer, seen []thread.Transfer, extends, mayBeEnd bool) (c writeCall, fits bool) {
 	c.appends = w.hasAppendFlag() && t.Flags&rwfNoAppend == 0 || appendsByFlag(*t)
-	// The thread may have gone on to this call from one that was asynchronous. None of those extends the file.
+	// The thread may have gone on to this call from one that was asynchronous. Those extend the file only after another mount's truncation.
 	switch {
-	case !t.Async && !w.mayBeLinked() && c.appends == w.hasAppendFlag():
-		fits = extends || c.appends || w.liesIn(t)
+	case !t.Async && !w.mayBeLinked() && c.appends && w.hasAppendFlag() && mayBeEnd:
+		fits = true
+	case !t.Async && !w.mayBeLinked() && !c.appends && !w.hasAppendFlag():
+		fits = extends || w.liesIn(t)
 	case !c.appends && t.Async && !w.hasAppendFlag():
 		isSplit := w.length() < t.Length() && t.Length() <= fusedev.MaxIO
 		fits = isSplit && w.liesIn(t) && (!mayBeEnd || w.isPlainIn(seen))
@@ -123,7 +125,8 @@ func (w *writeRequest) fit(t *thread.Transfer, seen []thread.Transfer, extends, 
 	case t.Async:
 		fits = mayBeEnd && t.StartsWith(w.data) && !w.isNamedIn(seen)
 	default:
-		fits = w.hasAppendFlag() || extends && !w.mayBeLinked() || t.StartsWith(w.data) && !isFollowed(w.request)
+		mayFit := w.hasAppendFlag() || extends && !w.mayBeLinked() || t.StartsWith(w.data)
+		fits = w.hasAppendFlag() && mayBeEnd || mayFit && !isFollowed(w.request)
 	}
 	if !fits {
 		return c, false
