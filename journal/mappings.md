@@ -49,7 +49,7 @@ One difference from a local disk remains. A page that a process has changed in a
 
 **The two files of an open share one handle.** In the prototype a mapping did not keep its closed descriptor's `flock`, since the kernel releases the descriptor's file at `close`, and keeps only the backing file.
 Now the later of the two releases closes the handle, so leases, locks and removed files last as they did. The kernel does not say which open a backing file belongs to, but it opens that at once, on the same thread.
-If that cannot be told, the backing file gets a handle of its own, which keeps all but the lock. That happens if the server crashes between the two opens, or if callers outside the mount's PID namespace open one file at the same moment.
+Callers outside the mount's PID namespace [take turns](bugs/X21-a-mapping-loses-its-flock.md), since they have no id.
 
 **The keeper needs no new message.** It opens the second device before any server runs, and holds it like the shared memory. A descriptor of the hidden root would have had to be passed, and whoever called `fstat` on it, as systemd
 does with what it stores, could have waited on a dead server. In its place one dummy backing file keeps the hidden file system alive, and each successor mounts that again by its device.

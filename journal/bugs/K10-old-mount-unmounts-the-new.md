@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** The kernel has no call that unmounts one given mount: `umount2` always goes to the top of the path. So a mount that is made in the microseconds between the check and the call would still be hit.
+**Left.** A mount that was made between the check and the call was still hit. That is [X5](X5-a-stopping-mount-unmounts-the-next.md).

@@ -52,13 +52,6 @@ type backed struct {
 	smallOpens int
 }
 
-// opening is the opens of one thread that have been answered, and whose backing files have yet to be opened. There is only
-// one, unless the callers are outside the mount's PID namespace and so all have the id zero.
-type opening struct {
-	count  int
-	handle *handle // nil if there have been several, which cannot be told apart
-}
-
 // holders says which of the kernel's two files have a handle. The zero value is the descriptor's alone.
 type holders struct{ Closed, Backed bool }
 
@@ -146,60 +139,17 @@ func (b *backedOpens) back(r *request, h *handle, out *fuse.OpenOut) (err error)
 	}
 	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PASSTHROUGH // the kernel refuses FOPEN_KEEP_CACHE with these
 	if h.reads() {
-		n.expectBacking(r.Thread(), h)
+		return b.expectBacking(r, h)
 	}
 	return nil
 }
 
-func (n *node) expectBacking(caller thread.ID, h *handle) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.opening == nil {
-		n.opening = map[thread.ID]opening{}
-	}
-	o := opening{count: n.opening[caller].count + 1}
-	if o.count == 1 {
-		o.handle = h
-	}
-	n.opening[caller] = o
-}
-
-// takeOpening returns the handle whose backing file a thread is opening, or nil if that is not known.
-func (n *node) takeOpening(caller thread.ID) *handle {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	o := n.opening[caller]
-	if o.count--; o.count > 0 {
-		n.opening[caller] = o
-	} else {
-		delete(n.opening, caller)
-	}
-	return o.handle
-}
-
-// dropOpening is for a handle that is closed, as it is at once if its open has failed. It needs n.mu.
-func (n *node) dropOpening(h *handle) {
-	for caller, o := range n.opening {
-		if o.handle == h {
-			delete(n.opening, caller)
-		}
-	}
-	if n.handles == 0 {
-		n.opening = nil
-		n.bare.end()
-	}
-}
-
-// Open implements backing.Mapper. If the descriptor's handle is not known, the backing file gets one of its own.
+// Open implements backing.Mapper. If an earlier release has answered the open, its handle is not known, and the backing file gets one of its own.
 func (b *backedOpens) Open(r *request) uint64 {
 	fs := b.fs
 	n, id := fs.node(r.Node()), (*uint64)(unsafe.Pointer(r.Notes())) // a successor finds the choice there
 	if *id == 0 {
-		if h := n.takeOpening(r.Thread()); h != nil {
-			*id = h.id
-		} else {
-			*id = r.Unique | fromBacking
-		}
+		*id = cmp.Or(n.handleOpenedBy(r.Thread()), r.Unique|fromBacking)
 	}
 	h := fs.handle(*id)
 	if h == nil {
@@ -212,6 +162,7 @@ func (b *backedOpens) Open(r *request) uint64 {
 	defer n.mu.Unlock()
 	h.Backed = true
 	h.saveHolders()
+	n.dropOpening(h)
 	return *id
 }
 

@@ -174,7 +174,12 @@ func TestASharedMappingKeepsARemovedFile(t *testing.T) {
 // lockedWhileOnlyMapped reports whether a flock outlasts its descriptor, as on a local disk. It must end with the mapping.
 func lockedWhileOnlyMapped(a, b folder, meanwhile func()) bool {
 	a.write("file", "-")
-	file, rival := b.open("file", os.O_RDONLY), a.open("file", os.O_RDONLY)
+	return keepsLockWhileOnlyMapped(a, b, b.open("file", os.O_RDONLY), meanwhile)
+}
+
+func keepsLockWhileOnlyMapped(a, b folder, file *os.File, meanwhile func()) bool {
+	rival := a.open("file", os.O_RDONLY)
+	defer rival.Close()
 	must(b.t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
 	view, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
 	must(b.t, errors.Join(err, file.Close()))

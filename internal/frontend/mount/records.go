@@ -190,6 +190,7 @@ func (fs *fileSystem) restore() {
 	for _, n := range inheritedEnds {
 		n.ends.keep(fs.state.ledger, n.id, n.writable > 0)
 	}
+	fs.backed.restoreOpenings()
 	fs.restoreAhead()
 	kept := fs.inheritKept()
 	unsaved := fs.saver.inherit()

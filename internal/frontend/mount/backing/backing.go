@@ -171,6 +171,7 @@ func (h handler) open(r *fusedev.Request) {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO // so fuse_file_mmap in fs/fuse/file.c refuses MAP_SHARED
 	}
 	if in.Flags&unix.O_ACCMODE != unix.O_WRONLY {
+		AtStep(Opening)
 		out.Fh = h.opts.Mapper.Open(r)
 	}
 	r.ReplySmall(fusedev.Bytes(&out))

@@ -38,6 +38,8 @@ const (
 	Reading
 	// Raised is when the kernel has been told of a larger size.
 	Raised
+	// Opening is when the kernel has asked to open a backing file, and has yet to be looked at.
+	Opening
 )
 
 // AtStep is set only by tests.

@@ -112,15 +112,59 @@ func unmount(dir string, evenIfBusy bool) error {
 	return run(exec.Command(fusermount, "-u", "--", dir))
 }
 
+// beforeUnmounting lets a test put another mount on the folder.
+var beforeUnmounting = func() {}
+
 // Unmount takes the mount away, unless it has been detached. If programs still use it, they get errors from then on.
 func (c *Conn) Unmount() (wasBusy bool, err error) {
-	if !c.isListed() || !c.isAt(c.dir) { // it was detached, and the folder may be another mount's by now
+	if !c.isListed() { // it was detached, and the folder may be another mount's by now
+		return true, nil
+	}
+	if os.Geteuid() == 0 { // A user's helper takes only a path.
+		if root, ok := c.openRootAt(c.dir); ok {
+			beforeUnmounting()
+			return c.unmountBy(root)
+		}
+	}
+	if !c.isAt(c.dir) {
 		return true, nil
 	}
 	if unmount(c.dir, false) == nil {
 		return false, nil
 	}
 	return true, unmount(c.dir, true)
+}
+
+// unmountBy closes a descriptor of the mount's root. Unlike the folder's path, that leads to no later mount.
+func (c *Conn) unmountBy(root int) (wasBusy bool, _ error) {
+	err := unix.Unmount(fmt.Sprint("/proc/self/fd/", root), unix.MNT_DETACH)
+	if _ = unix.Close(root); err != nil && c.isListed() {
+		return true, err
+	}
+	device := []unix.PollFd{{Fd: int32(c.fd)}}
+	if _, err := unix.Poll(device, 0); err == nil && device[0].Revents&unix.POLLERR != 0 { // That descriptor was its last use.
+		return false, nil
+	}
+	_ = Abort(c.Device()) // The connection otherwise ends with this process.
+	return true, nil
+}
+
+// Abort ends a device's connection. It mounts the control file system for itself, since /sys/fs/fuse/connections is often empty.
+func Abort(device uint64) error {
+	setup, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(setup)
+	if err := unix.FsconfigCreate(setup); err != nil {
+		return err
+	}
+	control, err := unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(control)
+	return os.WriteFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", control, unix.Minor(device)), []byte("1"), 0)
 }
 
 // ClearCovered follows an unmount, and takes away the dead mounts that this one had covered. It asks nothing of any
