@@ -1,6 +1,6 @@
 # K24: a killed job lingers for each file that it has locked
 
-**Open.**
+**Open** only for unsaved stores, which need `--writable-mappings`.
 
 **Found by** the tester of the last fixes, a model, while trying the fix of O66.
 
@@ -15,8 +15,14 @@
 
 Commit `3997d76`, before the fixes of O49 and O66, gave the same times for the locks and the stores. Nothing was lost.
 
-**Cause,** from reading the code. The kernel closes an exiting process's files one after another. Each FLUSH sends an unlock, and a change that has been sent is waited for until it can no longer land, which takes 6.2 s. The case of the stores was not traced.
+**Cause,** from reading the code. The kernel closes an exiting process's files one after another. Each FLUSH sends an unlock, and a change that has been sent is waited for until it can no longer land, which takes 6.2 s.
 
-**Fix.** None was tried. An exiting process could leave its unlocks to `UnlockLater` at once. But the next job on that worker must then find them done, and two late changes to closes and locks, those behind O66 and L39, had just caused new bugs. There was no time left to have a third one tested.
+**Fix.** Once a file's lease has lapsed, the close of an exit leaves its unlock as a debt and does not wait. A client pays its debts before it answers an owner's check of its closes, so nobody is refused for such a lock.
+A job that is killed before the lapse still waits once.
 
-**Test.** `mount.TestAJobThatHoldsLocksCanBeKilledDuringACut`, marked as expected to fail.
+**Cost.** A refused lock may wait for the holder's debts on that shard. That is reasoned.
+
+**What is left.** Each close waits up to 5 s for its file's stores, and a process that is exiting takes no signal. Leaving that wait out was passed over: the next job would then start in a short cut, break the lease, and lose the stores.
+
+**Tests.** `mount.TestAJobThatHoldsLocksCanBeKilledDuringACut` and `fsclient.TestNobodyIsRefusedForALockWhoseUnlockWasLeftForLater`, both seen to fail without the fix.
+`mount.TestAJobWithUnsavedStoresCanBeKilledAsItExitsDuringACut` is marked as expected to fail.

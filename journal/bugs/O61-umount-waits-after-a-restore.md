@@ -1,4 +1,4 @@
-# Plain `umount` waits on a mount that has outlived a restore (open)
+# Plain `umount` waits on a mount that has outlived a restore
 
 **Found by** the tester of the operator's tools, a model.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The `umount` of util-linux 2.38 calls `stat` on the folder first. Such a mount's calls wait by design ([O13](O13-mount-outlives-a-restore.md)). `umount -c` and `systemctl stop` work.
 
-**Fix.** None was built. Every walk asks for the root's attributes too, so failing that request would end all jobs when nodes are started on a backup by mistake. Answering it from memory would be a stale `stat`. Telling `umount` from other callers by its name would be a guess.
+**Fix.** The mount knows `umount` by its program's file, as it does [`df`](X33-df-gets-old-attributes.md), and gives it the root's last attributes after 250 ms. That helps on any cut-off worker.
+A mount that cannot see or trace the caller still makes it wait.
 
-**Test.** `mount.TestTheFolderOfAMountThatOutlivesARestoreCanBeLookedAt` fails, and runs on request.
+**Passed over.** Failing the `stat` once the nodes have refused the mount. A restored tree is another cluster, so the old mount may never meet a node that could refuse it.
+
+**Cost.** One more look at `/proc` for a request about a root that has no lease. That was not timed.
+
+**Test.** `mount.TestAMountThatOutlivesARestoreCanBeUnmounted`, seen to fail without the fix. It replaces a marked test that ran `stat` in the place of `umount`. A plain `stat` must still wait.

@@ -9,11 +9,12 @@
 **Fix.** The thread must also run an installed file: `df`, or one that holds all utilities, in a folder named `bin` or below `/usr/lib` (`RunsUtility` in `frontend/mount/thread/name.go`). That prints none of these attributes. Any other program waits for the cluster.
 
 At first only the system's folders counted, and a tester, a model, found that the `df` of another prefix hung. So an unrelated binary that is installed as `bin/df` still passes for it.
+A copy in any other folder still hung. Such a file now counts if it has the heading that `df` prints, "Mounted on".
 
 The test of that found an older fault. `df` hung if the root had changed just before the cut, since the path for changing folders came first and asked the cluster.
 
 To refuse the request would need no such list. But by our reading, `df PATH` gives up on a path that it cannot examine.
 
-**Cost.** A `df` that is installed elsewhere waits on a cut-off worker, as does one that a mount without root may not trace. Only GNU's was tried.
+**Cost.** The mount reads the file of such a copy for each of its requests about the root. A copy that lies in a FUSE mount and outside `bin` waits on a cut-off worker, as does one that a mount without root may not trace. Only GNU's was tried.
 
 **Test.** `mount.TestAProgramNamedDFGetsNoOldAttributesInACut`, which failed before. `cli`'s script `projects` shows that the real `df` still returns.

@@ -475,3 +475,19 @@ func TestALockWhoseCallFailsAfterACrashIsFreeAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestNobodyIsRefusedForALockWhoseUnlockWasLeftForLater(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		rival := p.create(ctx, "db", nil)
+		holder := must(p.cluster.ClientWith(ctx, "holder", fsclient.Options{AwaitCloses: func(context.Context, ident.Shard) ([]fsop.LingeringRead, error) { return nil, nil }}))
+		const jobs = 50
+		f := holder.Open(rival.Ino())
+		for job := range uint64(jobs) {
+			p.want(f.TryLock(ctx, fsop.Lock{Owner: job, Type: fsop.Shared}), nil)
+		}
+		for job := range uint64(jobs) {
+			f.UnlockLater(fsop.Lock{Owner: job})
+		}
+		p.want(rival.TryLock(ctx, fsop.Lock{Type: fsop.Exclusive}), nil)
+	})
+}

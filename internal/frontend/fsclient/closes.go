@@ -26,6 +26,9 @@ func (c *Client) watchLocks(shard ident.Shard) {
 			})
 			switch {
 			case err == nil && check.Number != 0:
+				for _, f := range t.debtorsOn(shard) { // A close may have left its unlock for later.
+					f.awaitDebts(c.life)
+				}
 				if check.Reads, err = t.awaitCloses(c.life, shard); err == nil {
 					req.Answered = *check
 				}

@@ -72,6 +72,18 @@ func (f *File) awaitDebts(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// debtorsOn returns a File of each inode of a shard that has debts.
+func (t *lockTable) debtorsOn(shard ident.Shard) (files []*File) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for ino, l := range t.byInode {
+		if ino.Shard() == shard && len(l.debts) > 0 {
+			files = append(files, l.debts[0].via)
+		}
+	}
+	return files
+}
+
 // paySoon returns a channel that is closed once it has tried.
 func (f *File) paySoon() <-chan struct{} {
 	c, tried := f.client, make(chan struct{})

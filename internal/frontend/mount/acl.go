@@ -70,7 +70,7 @@ func (a *acls) current(r *request, n *node, name string) (fsop.Attr, error) {
 	switch {
 	case isOwn(r): // it must not wait for the cluster
 		return n.lastAttr(), nil
-	case isCutOffDF(a.client, r):
+	case isCutOffUtility(a.client, r):
 		return fsop.Attr{}, unix.EAGAIN
 	case n.isDir && name == fsop.AccessACLName:
 		attr, _, err := a.client.Access(r.Context(), n.ino)

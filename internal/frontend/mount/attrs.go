@@ -271,7 +271,7 @@ func (fs *fileSystem) getattr(r *request, n *node) error {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil
 	}
-	if answerCutOffDF(fs, r, n) {
+	if answerCutOffUtility(fs, r, n) {
 		return nil
 	}
 	if attr, hot := fs.hotDir(n); hot {

@@ -63,6 +63,21 @@ var jobs = map[string]func(file *os.File, pause func()) error{
 		pause()
 		return nil
 	},
+	"eight stores": func(file *os.File, pause func()) error {
+		for i := range 8 {
+			fd, err := unix.Open(fmt.Sprint(file.Name(), i), unix.O_RDWR|unix.O_CREAT, 0o644)
+			if err = errors.Join(err, unix.Ftruncate(fd, 1)); err != nil {
+				return err
+			}
+			view, err := unix.Mmap(fd, 0, 1, unix.PROT_WRITE, unix.MAP_SHARED)
+			if err != nil {
+				return err
+			}
+			view[0] = 1
+		}
+		pause()
+		return nil
+	},
 	"store and unlock": withMapping(func(file *os.File, view []byte, pause func()) error {
 		err := errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), copyMemory(view, []byte("dead")))
 		pause()

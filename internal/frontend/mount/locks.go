@@ -96,7 +96,9 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 		err = n.awaitSaved(r.Context())
 	}
 	unlock := fsop.Lock{Owner: in.LockOwner, Last: math.MaxInt64}
-	if err == nil {
+	if err == nil && h.MayHoldLocks() && n.hasLapsed() && !r.Thread().MaySeeCloseFail() {
+		h.UnlockLater(unlock) // An exit would otherwise wait for the cluster at each of its files.
+	} else if err == nil {
 		err = h.TryLock(r.Context(), unlock)
 	}
 	if errors.Is(err, unix.EINTR) { // another process may keep the handle open
@@ -109,6 +111,12 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 		err = fs.checkKeptAtClose(r, h, in.LockOwner)
 	}
 	return acknowledge(r, err)
+}
+
+func (n *node) hasLapsed() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.lapsed
 }
 
 // debtRecords has the changes of locks that no request waits for.

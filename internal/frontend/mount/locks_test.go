@@ -159,8 +159,23 @@ func TestAJobThatHasWrittenFilesExitsDuringACut(t *testing.T) {
 }
 
 // Each close of the exit waits 6.2 s for its unlock.
-func TestAJobThatHoldsLocksCanBeKilledDuringACut(t *testing.T) {
+func TestAJobWithUnsavedStoresCanBeKilledAsItExitsDuringACut(t *testing.T) {
 	knownbug.Open(t, "K24", "the killed job has gone is false")
+	needStores(t)
+	f := startFarm(t)
+	f.b.write("eight stores", "")
+	job := f.b.startJob("eight stores")
+	f.fault(devcluster.Cut, "mount-1")
+	job.goOn()
+	if !job.endsWithin(time.Second) {
+		must(t, job.process.Kill())
+	}
+	ended := job.endsWithin(15 * time.Second)
+	f.fault(devcluster.Heal, "mount-1")
+	wantEqual(t, "whether the killed job has gone", ended, true)
+}
+
+func TestAJobThatHoldsLocksCanBeKilledDuringACut(t *testing.T) {
 	f := startFarm(t)
 	f.b.write("eight locks", "")
 	job := f.b.startJob("eight locks")

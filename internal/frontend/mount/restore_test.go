@@ -22,7 +22,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
 	"github.com/shoal-fs/shoal/internal/ops/keyring"
 	"github.com/shoal-fs/shoal/internal/ops/restore"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // restoreOf makes a new tree from a stopped local cluster, in a folder that then has only bucket/ and creds/.
@@ -103,8 +102,8 @@ func TestAHandleFromBeforeARestoreIsStale(t *testing.T) {
 }
 
 // The umount of util-linux 2.38 begins with a stat of the folder.
-func TestTheFolderOfAMountThatOutlivesARestoreCanBeLookedAt(t *testing.T) {
-	knownbug.OnRequest(t, "O61")
+func TestAMountThatOutlivesARestoreCanBeUnmounted(t *testing.T) {
+	needRoot(t)
 	ctx, c, a, shoal := ownCluster(t)
 	shoal("stop")
 	startLocal(ctx, t, restoreOf(ctx, t, c))
@@ -112,7 +111,6 @@ func TestTheFolderOfAMountThatOutlivesARestoreCanBeLookedAt(t *testing.T) {
 
 	timeout, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	if _ = exec.CommandContext(timeout, "stat", a.root).Run(); timeout.Err() != nil {
-		t.Error("stat of the folder neither succeeds nor fails")
-	}
+	must(t, exec.CommandContext(timeout, "umount", a.root).Run())
+	must(t, a.process.Wait())
 }

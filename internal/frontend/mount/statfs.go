@@ -15,8 +15,8 @@ import (
 
 const (
 	statfsUnit = 4096
-	// dfWait is how long df waits for the attributes of the mount's root.
-	dfWait = 250 * time.Millisecond
+	// utilityWait is how long df or umount waits for the attributes of the mount's root.
+	utilityWait = 250 * time.Millisecond
 )
 
 // statfs shows a quota as the size. Where there is none, the free space is nominal, and the size grows with the usage.
@@ -38,27 +38,33 @@ func (fs *fileSystem) statfs(r *request, n *node) error {
 }
 
 // Before its statfs, df opens each mount point and asks for its attributes, only to learn its device. Health checks run it,
-// so it must not hang on a worker that is cut off. Any other program waits, since it may rely on the answer.
+// so it must not hang on a worker that is cut off. Nor must umount, which asks only whether it was given a folder. Any other
+// program waits, since it may rely on the answer.
 
-func isDFAtRoot(r *request) bool { return r.Node() == fusedev.RootID && r.Thread().RunsUtility("df") }
+func isDFAtRoot(r *request) bool {
+	return r.Node() == fusedev.RootID && r.Thread().RunsUtility("df", "Mounted on")
+}
 
-// isCutOffDF reports whether a request is df's about the root, and the cluster is slow to tell of that.
-func isCutOffDF(client *fsclient.Client, r *request) bool {
+// isCutOffUtility reports whether a request is df's or umount's about the root, and the cluster is slow to tell of that.
+func isCutOffUtility(client *fsclient.Client, r *request) bool {
 	if r.Node() != fusedev.RootID {
 		return false
 	}
-	if _, lease := client.CachedAttr(client.Facts().Root); lease.Until() > leaseClock.Now().Add(dfWait) || !isDFAtRoot(r) {
+	if _, lease := client.CachedAttr(client.Facts().Root); lease.Until() > leaseClock.Now().Add(utilityWait) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), dfWait)
+	if !isDFAtRoot(r) && !r.Thread().RunsUtility("umount", "unmount") {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), utilityWait)
 	defer cancel()
 	_, _, err := client.Stat(ctx, client.Facts().Root)
 	return err != nil && ctx.Err() != nil
 }
 
-// answerCutOffDF answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
-func answerCutOffDF(fs *fileSystem, r *request, root *node) bool {
-	if !isCutOffDF(fs.client, r) || fs.conn.DropAttr(root.id) != nil {
+// answerCutOffUtility answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
+func answerCutOffUtility(fs *fileSystem, r *request, root *node) bool {
+	if !isCutOffUtility(fs.client, r) || fs.conn.DropAttr(root.id) != nil {
 		return false
 	}
 	attr := root.lastAttr()

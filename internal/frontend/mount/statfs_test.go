@@ -20,9 +20,11 @@ func TestAProgramNamedDFGetsNoOldAttributesInACut(t *testing.T) {
 	must(t, errors.Join(os.Symlink("/usr/bin/stat", linked), exec.Command("cp", "/usr/bin/stat", copied).Run(), os.Chmod(f.b.root, 0o755)))
 	f.fault(devcluster.Cut, "mount-1")
 	must(t, os.Chmod(f.a.root, 0o711))
-	installed := filepath.Join(t.TempDir(), "bin", "df")
-	must(t, exec.Command("install", "-D", "/usr/bin/df", installed).Run())
-	must(t, exec.CommandContext(f.ctx, installed, f.b.root).Run())
+	for _, folder := range []string{"bin", "checks"} {
+		installed := filepath.Join(t.TempDir(), folder, "df")
+		must(t, exec.Command("install", "-D", "/usr/bin/df", installed).Run())
+		must(t, exec.Command("timeout", "-s", "KILL", "60", installed, f.b.root).Run())
+	}
 	var programs errgroup.Group
 	for _, df := range []string{linked, copied} {
 		programs.Go(func() error {

@@ -1,7 +1,11 @@
 package thread
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -15,16 +19,35 @@ func (id ID) Name() string {
 	return strings.TrimSuffix(string(name), "\n")
 }
 
-// RunsUtility reports whether the thread is known to run an installed utility of that name. Some systems have one file
-// for all of them, which goes by the name that it was started under.
-func (id ID) RunsUtility(name string) bool {
+// largestUtility bounds the search of a program's file.
+const largestUtility = 32 << 20
+
+// RunsUtility reports whether the thread is known to run the utility of that name. That is installed, or else has a phrase
+// that the utility prints. Some systems have one file for all of them, which goes by the name that it was started under.
+func (id ID) RunsUtility(name, phrase string) bool {
 	if id.Name() != name {
 		return false
 	}
 	file, _ := id.link("exe")
 	folder, base := path.Split(file)
-	return (path.Base(folder) == "bin" || strings.HasPrefix(folder, "/usr/lib/")) &&
-		slices.Contains([]string{name, "gnu" + name, "coreutils", "busybox"}, base)
+	return slices.Contains([]string{name, "gnu" + name, "coreutils", "busybox"}, base) &&
+		(path.Base(folder) == "bin" || strings.HasPrefix(folder, "/usr/lib/") || id.programHas(phrase))
+}
+
+// programHas reads no file of a FUSE mount, which may be cut off.
+func (id ID) programHas(phrase string) bool {
+	var fs unix.Statfs_t
+	link := fmt.Sprint("/proc/", id, "/exe")
+	if unix.Statfs(link, &fs) != nil || fs.Type == unix.FUSE_SUPER_MAGIC {
+		return false
+	}
+	program, err := os.Open(link)
+	if err != nil {
+		return false
+	}
+	defer program.Close()
+	text, _ := io.ReadAll(io.LimitReader(program, largestUtility))
+	return bytes.Contains(text, []byte(phrase))
 }
 
 // ReadsXattr reports whether a thread that waits for a reply is known to be asking for an extended attribute.
