@@ -5,7 +5,7 @@ These came from the journal and from reviewers, who were models. The machine was
 | lead | outcome |
 | --- | --- |
 | X48: a dead child's `fcntl` lock stays after a failed write-back | Not repeated, in one try of each of two ways. Stores of 8 MiB past a quota of 1 MiB were not refused. After a cut that lost the child's stores, its `close` gave EIO, and another worker got the lock. |
-| X68: after a salvage, an old reader fails new jobs' mappings and `sendfile` | It is the refusal that closed [O73](bugs/O73-an-old-reader-gets-a-new-readers-pages.md), whose test requires it. No other fix was tried. |
+| [X68](bugs/X68-an-old-reader-fails-other-mappings.md) | Reproduced, and listed. |
 | X46: callers in a nameless folder wait while its former parent changes | Not repeated. Beside four jobs that made and removed files in a parent of 3,000, the call took 22 ms, in two runs. |
 | [X61](bugs/X61-unseen-appends-stall-beside-sendfile.md) | Reproduced, and fixed. |
 | Y18: five tests of unseen writes run with more patience than the product has | Not repeated. With the product's limits each passed 3 runs, without the race detector. They keep the longer ones. |

@@ -35,6 +35,25 @@ Three more testers then tried the whole system, and found 21 bugs. Three others 
 
 Most of the rest were the same bug one step away: the top folder in place of a subfolder, or a folder in place of a file. So the stream of finds has not dried up.
 
+## Taking the fixes out again
+Some fixes' tests had never been seen to fail. So we took each part of those fixes out with `go test -overlay`, and ran its test.
+
+| Fix | What was taken out | Result |
+| --- | --- | --- |
+| Y4 | The default, and the refusal of a folder with files | The test fails for each. |
+| The refusal of nested trees | The search above, and the search below | The test fails for each. |
+| I2 | The byte order mark, the refusal of letters, and the rule for carriage returns | The test fails for each. |
+| F9 | The choice of the maker in the Go client, and in the mount | A test fails for each. |
+| F10 | The successor's close, and the publishing of an abandoned file | A test fails for each. |
+| Q6 | The successor's refund, and that of an ending client | A test fails for each. |
+| W3, F5, F11, F15, F17 | The fix | The tests fail. |
+| M7 | The bound on pages | The test fails. The priority and the sweep have only their measurements. |
+| F7 | The ordinary timeout | The test fails. It then hung on its frozen mount, which is mended. The extra drop at a lapse was not taken out. |
+| F32 | Each of its three parts | The second had no test, and now has one that fails. |
+| R6 | The seal's version, and the raising of the level | The second had no test. `fsck.TestASalvageRaisesAConfigurationThatIsBelowItsShardsLevel` now fails without it. |
+| F13 | The descriptor's version, and the refusal of ESTALE | The test fails for the first. No salvage reaches the second, since the owner checks the version before the inode. |
+| F14 | The errors of `ReadDir`, of `FS.Snapshot` and of an entry's `Info` | The tests fail for the first two. The third has no test: three tries at one passed without it. |
+
 ## Tests that failed by chance
 A full run failed in two tests that had passed on the same commit. One was a lost append (A48). The other was a stall, whose likely cause is a livelock that 0.4.0 has too (N41). So we repeated every test in search of more, on full cores.
 

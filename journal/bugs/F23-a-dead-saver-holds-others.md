@@ -1,5 +1,7 @@
 # F23: a dead worker with `--save-on-close` held others for 10 s or more
 
+**Open** only for the fourth second.
+
 **Found by** a tester, a model.
 
 **How it showed.** A mount with `--save-on-close` was frozen while it wrote 16 files. Another worker's appends to those waited for 9.8 s, and for up to 17 s if a node was drained 7 s into the wait. With 0.4.0 they waited for 2.9 s.
@@ -12,6 +14,9 @@ The lease lasts 4 s from the last renewal or 3 s from the last plea, and at most
 At first it lasted 3 s from the renewal, and a look waited for 3.0 s. A tester, a model, then lost writes in 18 of 160 frames to a cut of 2.4 s. Release 0.4.0 promised both a wait of 3 s and no loss in a cut of under 3 s, and kept only the first.
 No design keeps both, since a worker needs time to be heard after its cut has ended. A loss is worse than a wait, so it gets one more second. The tester's script then lost nothing in 160 frames, with cuts of 2.4 s and again of 2.95 s.
 
+To see that, take two runs in which a worker falls silent just as another looks at its file. In one it is dead, and in the other it is cut off for a moment less than 3 s. A message takes time, so after 3 s the owner has heard the same in both.
+If it answers the look then, the second run loses writes. If it waits, the first holds a caller for over 3 s.
+
 Pleas go over new connections. After a cut of 2 s, TCP can wait for another second before it repeats a packet on an old one, and that had cost 0.4.0 its leases. A new connection is tried four times a second.
 
 | Passed over | Why |
@@ -23,3 +28,4 @@ Pleas go over new connections. After a cut of 2 s, TCP can wait for another seco
 A mount of 0.4.0 cannot plead, so it keeps the 10 s, as every mount does until the upgrade is finalized.
 
 **Tests.** `fsclient.TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly` was the marked test, and now allows 5 s in place of 6. `TestAnUnsavedWriteOutlastsACutOfThreeSeconds` needs the extra second. `TestAnUnsavedWriteOutlastsTheSearchForADetour` needs the pleas.
+`TestADeadWorkerWithUnsavedWritesHoldsOthersForOneLease` is marked as expected to fail.

@@ -15,3 +15,6 @@
 **What a tester then found** (a model). `setxattrat`, `removexattrat` and `futimesat` can also go by a descriptor, and were missing from the list. `thread.TestCallsThatTakeEitherAPathOrADescriptorAreToldApart` covers the first two.
 
 **Left.** The cost above is a known issue, and `mount.TestALostLockBindsNoLaterJob` is expected to fail. The call's number gives the descriptor, but `/proc` does not say which FUSE handle that is, and the kernel passes one only for a truncation (`fuse_setattr` gets `ATTR_FILE` from no other call). An error to an innocent job is the lesser harm.
+
+**Passed over,** by reasoning. The mount could borrow the descriptor with `pidfd_getfd`, and learn its handle from an `ioctl`. But it can close its copy only after the reply, since a close may take the inode's lock.
+The job's own close might then not be the last, and its `flock` would refuse a rival after that close had returned.

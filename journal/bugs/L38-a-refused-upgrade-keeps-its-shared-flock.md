@@ -10,4 +10,6 @@
 
 **Passed over.** Giving it up only after the last refusal. If the serving process crashes just then, the replayed call can be granted, with the same loss. And it could drop what another thread has just been granted ([L13](L13-a-waiting-flock-drops-another-threads-lock.md)).
 
+Noting the refusal in the request's record would meet both objections. It was not built, because the reference of 0.4.0 promises that the shared lock stays. A job that follows it would go on reading with no lock and no error.
+
 **Test.** `fsclient.TestARefusedUpgradeGivesASharedFlockUp` is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -191,6 +192,15 @@ func TestAnUnsavedWriteOutlastsACutOfThreeSeconds(t *testing.T) {
 }
 
 func TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly(t *testing.T) {
+	lookBesideADeadWorker(t, 5*time.Second)
+}
+
+func TestADeadWorkerWithUnsavedWritesHoldsOthersForOneLease(t *testing.T) {
+	knownbug.Open(t, "F23", "a look at the file waited for")
+	lookBesideADeadWorker(t, fsop.WriteLeaseTerm+100*time.Millisecond)
+}
+
+func lookBesideADeadWorker(t *testing.T, limit time.Duration) {
 	withPair(t, func(ctx context.Context, p pair) {
 		f := p.create(ctx, "frame", nil)
 		must(f.LeaseUnsaved(ctx, root))
@@ -199,7 +209,7 @@ func TestADeadWorkerWithUnsavedWritesHoldsOthersOnlyBriefly(t *testing.T) {
 		began := time.Now()
 		if _, _, err := p.b.Stat(ctx, f.Ino()); err != nil {
 			p.Error(err)
-		} else if took := time.Since(began); took > 5*time.Second {
+		} else if took := time.Since(began); took > limit {
 			p.Errorf("a look at the file waited for %v", took)
 		}
 	})

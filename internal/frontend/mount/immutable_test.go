@@ -321,6 +321,7 @@ func TestTheKernelDoesNotKeepTheSizeOfAFileThatBecameImmutableWhileOpen(t *testi
 	coolDown()
 	stat()
 	b.freeze(t)
+	defer b.signal(t, unix.SIGCONT)
 	coolDown()
 	thaw := time.AfterFunc(200*time.Millisecond, func() { _ = b.process.Process.Signal(unix.SIGCONT) })
 	stat()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // freezeWith returns once the mount is frozen, and the kernel has the first page of each view.
@@ -123,4 +124,32 @@ func TestPagesPastWhatALapseCouldDropAreDroppedEarly(t *testing.T) {
 		wantEqual(t, "the mapped byte", peek(view, at), "o")
 	}
 	eventually(t, "the first page is gone", func() bool { return !isResident(t, view) })
+}
+
+func TestAMappingFailsThatHasMissedAChangeWhichIsUndoneByNow(t *testing.T) {
+	knownbug.Open(t, "U3", "the byte after an old one was shown is o")
+	a, b := twoMounts(t)
+	a.write("file", "old")
+	_, view := b.mapFile("file", os.O_RDONLY, 3)
+	b.freezeWith(t, view)
+	file := a.open("file", os.O_WRONLY)
+	writeAt(t, file, 0, "new")
+	wantEqual(t, "the byte in the freeze", peek(view, 0), "o")
+	writeAt(t, file, 0, "old")
+	b.signal(t, unix.SIGCONT)
+	b.stat("file")
+	wantEqual(t, "the byte after an old one was shown", peek(view, 0), busError)
+}
+
+func TestAMappingFailsThatHasShownZerosForAnAppend(t *testing.T) {
+	knownbug.Open(t, "U3", "the byte after a zero was shown is n")
+	a, b := twoMounts(t)
+	a.write("file", "old")
+	_, view := b.mapFile("file", os.O_RDONLY, 4)
+	b.freezeWith(t, view)
+	writeAt(t, a.open("file", os.O_WRONLY), 3, "n")
+	wantEqual(t, "the byte in the freeze", peek(view, 3), "\x00")
+	b.signal(t, unix.SIGCONT)
+	b.stat("file")
+	wantEqual(t, "the byte after a zero was shown", peek(view, 3), busError)
 }

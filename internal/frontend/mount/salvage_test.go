@@ -103,9 +103,9 @@ func TestWithoutItsRuleAnOldReaderGetsANewOnesPages(t *testing.T) {
 	fillBesideAnOldReader(t, mount.RuleNoFillAcrossUndo)
 }
 
+// besideAnOldReader returns a descriptor from before a salvage that undid a write, and a later job's sendfile of the same file.
 // The write must not be flushed before the nodes die, which only the clock sees to.
-func fillBesideAnOldReader(t *testing.T, omitted ...*rule.Rule) {
-	devtest.Costly(t)
+func besideAnOldReader(t *testing.T, omitted ...*rule.Rule) (a folder, old *os.File, fill func() error) {
 	ctx, c, a, shoal := ownCluster(t)
 	_, salvage := salvageSteps(ctx, t, c, shoal)
 	cached := mountOf(t, c, append(omitted, mount.RuleDirectReads, mount.RuleBacking)...)
@@ -123,10 +123,22 @@ func fillBesideAnOldReader(t *testing.T, omitted ...*rule.Rule) {
 	_, err = later.ReadAt(buf, 0)
 	must(t, err)
 	copied := cached.open("copy", os.O_WRONLY|os.O_CREATE)
-	fill := func() error {
+	return a, old, func() error {
 		_, err := unix.Sendfile(int(copied.Fd()), int(later.Fd()), nil, len(buf))
 		return err
 	}
+}
+
+func TestAReaderFromBeforeASalvageBindsNoLaterJob(t *testing.T) {
+	knownbug.OnRequest(t, "X68")
+	_, _, fill := besideAnOldReader(t)
+	must(t, fill())
+}
+
+func fillBesideAnOldReader(t *testing.T, omitted ...*rule.Rule) {
+	devtest.Costly(t)
+	a, old, fill := besideAnOldReader(t, omitted...)
+	buf := make([]byte, len("flushed"))
 	if omitted != nil {
 		must(t, fill())
 		wantEqual(t, "what the old reader gets", readAt(t, old, 0, len(buf)), "flushed")
@@ -137,9 +149,7 @@ func fillBesideAnOldReader(t *testing.T, omitted ...*rule.Rule) {
 		t.Errorf("after a new reader, the old one gets %q and %v", buf[:n], err)
 	}
 	must(t, old.Close())
-	for fill() != nil { // the mount hears of a close late
-		must(t, ctx.Err())
-	}
+	eventually(t, "the mount has heard of the close", func() bool { return fill() == nil })
 	a.wantContent("copy", "flushed")
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
@@ -52,5 +53,24 @@ func TestASalvageWithoutTheConfigurationBringsBackNoDeletedSnapshot(t *testing.T
 		if kept := w.config().Snapshots.Kept; len(kept) != 1 || kept[0].Name != "kept" || kept[0].Incomplete {
 			w.Errorf("the snapshots are %+v", kept)
 		}
+	})
+}
+
+// An earlier release's salvage stores such a configuration before it finds that it cannot read the shards.
+func TestASalvageRaisesAConfigurationThatIsBelowItsShardsLevel(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 2, Shards: 1}, func(w *world) {
+		w.put(ident.Root, "frame", 100)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.Wipe(simcluster.AllNodes)
+		store, lowered := config.NewStore(w.Bucket, ident.SeededRandom(1)), *w.config()
+		lowered.Level, lowered.Offered = level.Previous, level.Previous
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+		_, err := store.Replace(w.ctx, &lowered)
+		w.must(err)
+		w.must(w.plan(salvage.Options{}).Apply(w.ctx))
+		if got := w.config().Level; got != level.Current {
+			w.Errorf("the level is %v after the salvage", got)
+		}
+		w.Start(simcluster.AllNodes)
 	})
 }

@@ -121,7 +121,7 @@ func (c *Conn) Unmount() (wasBusy bool, err error) {
 		return true, nil
 	}
 	if os.Geteuid() == 0 { // A user's helper takes only a path.
-		if root, ok := c.openRootAt(c.dir); ok {
+		if root, ok := c.openRootAt(c.dir, answerWait); ok {
 			beforeUnmounting()
 			return c.unmountBy(root)
 		}
