@@ -8,8 +8,8 @@
 
 **Fix.** The copy of a mount point gets a fingerprint, which a folder keeps when its entries change. An import fails for a folder that has it, is empty and is no mount, unless the copy is empty too. Refusing every emptied folder would break ordinary use. `/etc/fstab` lacks ZFS's mounts and those made by hand, and a folder's times are only a guess.
 
-**Tests.** `transfer.TestAMissingMountBelowTheSourceIsNotTakenForAnEmptiedFolder`, seen to fail without the fix.
+**Tests.** `transfer.TestAMissingMountBelowTheSourceIsNotTakenForAnEmptiedFolder`, seen to fail without the fix. So was `TestAMissingBindMountIsNoticedToo`: the first fix compared only devices, and a tester found that it missed a bind mount.
 
 **Cost.** One more change for each mount, once, by reasoning.
 
-**Limits.** It needs an earlier import at level 5 that has seen the mount. As at the top, a bare folder with stray entries passes for the volume. A bind mount from the same volume is not noticed.
+**Limits.** It needs an earlier import at level 5 that has seen the mount. As at the top, a bare folder with stray entries passes for the volume.

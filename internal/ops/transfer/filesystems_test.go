@@ -377,3 +377,15 @@ func TestARestoredTreeIsNotTakenForTheTarget(t *testing.T) {
 		}
 	})
 }
+
+func TestAMissingBindMountIsNoticedToo(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir show ../volume; touch ../volume/frame")
+		if err := unix.Mount(s.local("volume"), s.local("old/show"), "", unix.MS_BIND, ""); err != nil {
+			s.Skip("it needs the right to mount:", err)
+		}
+		s.in(plain)
+		s.must(unix.Unmount(s.local("old/show"), unix.MNT_DETACH))
+		s.wantChanges(s.in(transfer.Options{Delete: true}, "show"))
+	})
+}

@@ -20,7 +20,7 @@ var errUnmounted = errors.New("it is empty, and was a mount when it was imported
 func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	if f.parent == nil {
 		return nil
-	} else if f.from.device != f.parent.from.device {
+	} else if j.isMount(f) {
 		j.markMount(ctx, f)
 		return nil
 	} else if f.to.Original != mountMark {
@@ -34,6 +34,12 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 		return errUnmounted
 	}
 	return err
+}
+
+// isMount goes by the device too, since the walk itself may have set off an automount.
+func (j *Job) isMount(f *folder) bool {
+	return f.from.device != f.parent.from.device ||
+		slices.ContainsFunc(j.sourceRoots, func(root *node) bool { return root.id() == f.from.id() && root.path() == f.from.path() })
 }
 
 // markMount passes over a failure, since a user may import into a folder of another's.
