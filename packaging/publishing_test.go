@@ -128,3 +128,18 @@ func TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted(t *testin
 		t.Error("the unfinished copy is immutable")
 	}
 }
+
+func TestGaneshaLetsAnOwnerReopenAReadOnlyCopyAfterARestart(t *testing.T) {
+	knownbug.Open(t, "H33", "the second open gave "+nfsAccess.Error())
+	need(t, "ganesha.nfsd")
+	m, mount, _ := withPublishing(t)
+	kill := m.startGanesha(mount)
+	m.connectNFS().beginCopy(t, "half")
+	kill()
+	m.startGanesha(mount)
+	artist := m.connectNFS()
+	const write = 2
+	if _, err := artist.at("published", opOpen, 0, write, 0, artist.client, rand.Text(), 0, 0, "half"); err != nil {
+		t.Error("the second open gave", err)
+	}
+}

@@ -169,3 +169,28 @@ func TestSambaSparesALinksTargetThatAnotherClientMayRemove(t *testing.T) {
 	t.Log("the removal and the last close gave", gateway.on.connectSMB().follow("latest", smbWhateverIsAllowed).remove(), editor.close())
 	must(t, worker.holds("v3", "texture"))
 }
+
+func TestSambaRemovesAFileAfterALookThroughALink(t *testing.T) {
+	if forgetsLinks(t) {
+		knownbug.Open(t, "H29", "v3 is not gone")
+	}
+	worker, gateway := withGateway(t)
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.write("pub/v3", "texture"), os.Symlink("pub/v3", worker.path("latest"))))
+	viewer := gateway.on.connectSMB().open("pub/v3", smbRead)
+	must(t, gateway.on.connectSMB().follow("latest", smbRead).close())
+	must(t, gateway.on.connectSMB().follow("pub/v3", smbWhateverIsAllowed).remove())
+	must(t, errors.Join(viewer.close(), worker.lacks("pub/v3")))
+}
+
+func TestSambaRemovesAStreamOfAFileThatIsViewedThroughALink(t *testing.T) {
+	knownbug.Open(t, "H29", "the stream is not gone")
+	const stream = "user.DosStream.s:$DATA"
+	worker, artist := withSamba(t)
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.write("pub/v3", "texture"), os.Symlink("pub/v3", worker.path("latest"))))
+	must(t, unix.Setxattr(worker.path("pub/v3"), stream, []byte("x\x00"), 0))
+	view := artist.follow("latest", smbRead)
+	must(t, errors.Join(artist.follow("pub/v3:s", smbDelete).remove(), view.close()))
+	if _, err := unix.Getxattr(worker.path("pub/v3"), stream, nil); !errors.Is(err, unix.ENODATA) {
+		t.Error("the stream is not gone, and reading it gave", err)
+	}
+}

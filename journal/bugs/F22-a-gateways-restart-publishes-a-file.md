@@ -20,7 +20,7 @@ At first the client then failed to say that it had given the file up, as a teste
 In a trace of Ganesha 4.3, one thread made both kinds of `close`, with its sockets open. It removed its record of the rebooted client only after that call had returned.
 The mount could let no gateway's close publish. That was not built, since every finished copy of a read-only file would then silently stay mutable.
 
-Ganesha 4.3 refuses a new open for writing of a read-only file, even to its owner. So a client that must open its file again after a restart gets EACCES.
+Ganesha 4.3 refuses a new open for writing of a read-only file, even to its owner. So a client that must open its file again after a restart gets EACCES ([H33](H33-ganesha-refuses-an-owners-reopening.md)).
 
 **Tests.** `packaging.TestGaneshaPublishesNoUnfinishedCopyAsItStops` and `TestSambaPublishesNoUnfinishedCopyAsItStops` run the real servers. They replace a marked test in which a plain close stood for the gateway's, and which no fix could have passed. Like that one, they go on writing for half a minute, here through the restarted server. Both fail without the fix.
 `TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted` is marked as expected to fail.

@@ -29,6 +29,7 @@ Another tester, a model, found two removals that Samba 4.25 confirms and the mou
 
 **Cost.** An open through a link that asks for the right to delete is refused, even if it would only have read. Each open by Samba visits the mount's list of threads, and reads descriptors in `/proc` if a link or a removal is involved. This was reasoned, and not timed.
 
-**Tests.** `packaging.TestSambaRemovesALinkAndNotItsTarget`, `TestSambaSparesALinksTargetThatIsAlsoOpenByItsName` and `TestSambaRenamesAndRemovesAFileThatIsViewedThroughALink` failed without the fix on 4.25.4, from the backports of Debian 13. CI's 4.17 does not have the bug.
+**Tests.** `packaging.TestSambaRemovesALinkAndNotItsTarget`, `TestSambaSparesALinksTargetThatIsAlsoOpenByItsName` and `TestSambaRenamesAndRemovesAFileThatIsViewedThroughALink` failed without the fix on 4.25.4, from the backports of Debian 13. CI's 4.17 does not have that part of the bug.
 `TestSambaStillListsReadsAndWritesThroughALink` looks for false refusals. So did 400 random sequences of two clients, with files, folders, streams and crashes of the mount, which all passed.
-`TestSambaSparesALinksTargetThatAnotherClientMayRemove` is marked from Samba 4.22 on.
+`TestSambaSparesALinksTargetThatAnotherClientMayRemove` and `TestSambaRemovesAFileAfterALookThroughALink` are marked from Samba 4.22 on.
+`TestSambaRemovesAStreamOfAFileThatIsViewedThroughALink` is always marked, since the stream stays with 4.17 too.
