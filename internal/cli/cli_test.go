@@ -15,11 +15,22 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-// TestScripts runs the real program. Each script has an S3 server at $S3 with the bucket "studio", and may start local
+func TestScripts(t *testing.T) { runScripts(t, "testdata") }
+
+func TestRootRestartsASquashingMountWhoseTopOnlyRootMayRead(t *testing.T) {
+	knownbug.Open(t, "F40", "name a folder in it that can be read")
+	if devtest.NeedFUSE(t); os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	runScripts(t, "testdata/closedtop")
+}
+
+// runScripts runs the real program. Each script has an S3 server at $S3 with the bucket "studio", and may start local
 // clusters in the folders d and e, and mount on m. Only child processes touch mounts, so that the deadline can end them.
-func TestScripts(t *testing.T) {
+func runScripts(t *testing.T, scripts string) {
 	bin := t.TempDir()
 	for _, name := range []string{"shoal", helperName} {
 		if err := os.Symlink(devtest.Binary(t), filepath.Join(bin, name)); err != nil {
@@ -31,7 +42,7 @@ func TestScripts(t *testing.T) {
 		t.Fatal(err)
 	}
 	testscript.Run(t, testscript.Params{
-		Dir:      "testdata",
+		Dir:      scripts,
 		Deadline: time.Now().Add(8 * time.Minute),
 		Setup: func(env *testscript.Env) error {
 			store, err := fakes3.Open(fakes3.Options{

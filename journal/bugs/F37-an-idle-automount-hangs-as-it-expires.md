@@ -21,3 +21,5 @@ These were reasoned, and not built.
 
 **Test.** `fusedev.TestAMountThatMayExpireNeverWaitsOnTheWayToItsFolder`, seen to fail without the fix. It has a silent mount in place of autofs, which the tests' kernel lacks.
 The tester's script passes with autofs in a guest with Linux 6.12, after a `chmod` and after a remount.
+
+**Still open.** The wait of a user's mount is a known issue, which is only reasoned. `fusedev.TestAUsersMountNeverWaitsOnTheWayToItsFolder` shows that its kind of walk waits. The test runs as root and chooses that walk by hand, so a fix in `mayExpire` must change it too.

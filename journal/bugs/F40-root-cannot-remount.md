@@ -11,3 +11,5 @@
 **Cost.** None. If a squashing mount's top belongs to user and group 0 and others may not read it, the command is still refused. It then says to name another folder in the mount, or to send SIGUSR1.
 
 **Test.** `cli.TestScripts/projects` has the squashing mount, and was seen to fail without the fix. The user's mount was tried only by hand, in a guest with Linux 6.12.
+
+**Still open.** The refusal for a top of user and group 0 is a known issue. `cli.TestRootRestartsASquashingMountWhoseTopOnlyRootMayRead` shows it.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestAFolderOfAnIndirectMapCountsAsAutomounted(t *testing.T) {
@@ -20,8 +22,18 @@ func TestAFolderOfAnIndirectMapCountsAsAutomounted(t *testing.T) {
 	}
 }
 
-// Not every kernel has autofs. A mount that answers nothing holds walkers just as an expiry does.
 func TestAMountThatMayExpireNeverWaitsOnTheWayToItsFolder(t *testing.T) {
+	walkToHeldFolder(t, true, 30*time.Second)
+}
+
+// Without root, mayExpire is false for every folder.
+func TestAUsersMountNeverWaitsOnTheWayToItsFolder(t *testing.T) {
+	knownbug.Open(t, "F37", "the mount waits for whoever holds its folder")
+	walkToHeldFolder(t, false, 5*time.Second)
+}
+
+// Not every kernel has autofs. A mount that answers nothing holds walkers just as an expiry does.
+func walkToHeldFolder(t *testing.T, expires bool, patience time.Duration) {
 	above := t.TempDir()
 	holder, err := mountAsRoot(Options{Dir: above, Subtype: "holder", Source: "holder"}, "allow_other")
 	if err != nil {
@@ -32,7 +44,7 @@ func TestAMountThatMayExpireNeverWaitsOnTheWayToItsFolder(t *testing.T) {
 			t.Error(err)
 		}
 	}()
-	c := &Conn{fd: -1, dir: above + "/reef", mayExpire: true}
+	c := &Conn{fd: -1, dir: above + "/reef", mayExpire: expires}
 	c.way.missedAt = time.Now().Add(time.Hour) // It has no device to look for.
 	outcome := make(chan error, 1)
 	go func() {
@@ -44,7 +56,7 @@ func TestAMountThatMayExpireNeverWaitsOnTheWayToItsFolder(t *testing.T) {
 		if !errors.Is(err, ErrNoWayIn) {
 			t.Errorf("the walk gave %v", err)
 		}
-	case <-time.After(30 * time.Second):
+	case <-time.After(patience):
 		t.Error("the mount waits for whoever holds its folder")
 	}
 }
