@@ -42,4 +42,4 @@ Disasters also ran, 50 of each of the four kinds. All 200 passed on d723e9e1, an
 | --- | --- | --- |
 | 701547 | A starting node exited. | The system. [B37](bugs/B37-garbled-replies-end-a-starting-node.md) is fixed. |
 | 704430 | One client's calls waited 14.5 s in a one-way cut. | The system. [V21](bugs/V21-a-nodes-pings-hide-a-one-way-cut.md) is fixed. |
-| disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write and whose time is that of its start. |
+| disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write, has not been flushed on request since, and whose time is that of its start. A reviewer, a model, noted that a time stuck at the start would now pass on just those shards. |

@@ -212,7 +212,7 @@ func (j *judgement) tightness(struck time.Time) error {
 		struck = j.outageBegan
 	}
 	for shard, bound := range j.bounds {
-		if mark := j.marking[shard]; mark != nil && bound.After(mark.began) && bound.Before(mark.acked) {
+		if mark := j.marking[shard]; mark != nil && j.flushed.Before(mark.acked) && bound.After(mark.began) && bound.Before(mark.acked) {
 			j.noteLost(shard, mark)
 		}
 		oldest := earliest(j.oldestLost[shard], struck)
