@@ -38,8 +38,12 @@ Disasters also ran, 50 of each of the four kinds. All 200 passed on d723e9e1, an
 
 ## Sweeps after the fixes of 0.4.0's bugs
 
+On 9f2ef4a1, 2 of 5,000 seeds from 700,000 on failed, and 2 of 520 disasters. None lost data. 500 seeds of jobs and 500 of quotas passed. On 23c1e2a0, 520 other disasters passed.
+
 | Seed | What showed | What was wrong |
 | --- | --- | --- |
 | 701547 | A starting node exited. | The system. [B37](bugs/B37-garbled-replies-end-a-starting-node.md) is fixed. |
 | 704430 | One client's calls waited 14.5 s in a one-way cut. | The system. [V21](bugs/V21-a-nodes-pings-hide-a-one-way-cut.md) is fixed. |
 | disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write, has not been flushed on request since, and whose time is that of its start. A reviewer, a model, noted that a time stuck at the start would now pass on just those shards. |
+
+After its fix, seed 704430 passed 72 runs in a row. At least two runs just before those had failed, and we do not know how: a later pass in the same process removes a seed's trace, and we had kept only the last line of output.

@@ -54,6 +54,16 @@ Some fixes' tests had never been seen to fail. So we took each part of those fix
 | F13 | The descriptor's version, and the refusal of ESTALE | The test fails for the first. No salvage reaches the second, since the owner checks the version before the inode. |
 | F14 | The errors of `ReadDir`, of `FS.Snapshot` and of an entry's `Info` | The tests fail for the first two. The third has no test: three tries at one passed without it. |
 
+## A third pass
+Three more testers found 16 bugs in parts that had had little testing: autofs, nested transfers, storage classes, slowing and the autoscaler. Two others then tried the fixes.
+
+| Fixes | Finds | Of those, caused or widened by these fixes |
+| --- | --- | --- |
+| Projects, clones, the audit log and set-id bits | 2 | 2 |
+| Import, export, backup, the autoscaler and Samba | 10 | 6 |
+
+Three of the six came from one new guard, which looked at more than the job would ever touch, or judged sameness by less than it needed.
+
 ## Tests that failed by chance
 A full run failed in two tests that had passed on the same commit. One was a lost append (A48). The other was a stall, whose likely cause is a livelock that 0.4.0 has too (N41). So we repeated every test in search of more, on full cores.
 

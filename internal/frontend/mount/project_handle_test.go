@@ -21,10 +21,15 @@ func withVendor(t *testing.T, omitted ...*rule.Rule) (whole, vendor *mounted) {
 	own, start := withACLs(t, true)
 	whole, credential := start(), t.TempDir()+"/reef.pem"
 	must(t, os.MkdirAll(whole.dir+"/reef/shot", 0o755))
-	for _, args := range [][]string{{"project", "create", "/reef"}, {"credential", "issue", credential, "--name", "reef", "--project", "/reef"}} {
-		must(t, exec.Command(devtest.Binary(t), append(args, "--dir", own.Dir())...).Run())
-	}
+	makeReef(t, own.Dir(), credential)
 	return whole, startMountWith(t, own, openTempDir(t), credential, omitted...)
+}
+
+// makeReef makes a project of /reef, and issues its credential.
+func makeReef(t *testing.T, cluster, credential string) {
+	for _, args := range [][]string{{"project", "create", "/reef"}, {"credential", "issue", credential, "--name", "reef", "--project", "/reef"}} {
+		must(t, exec.Command(devtest.Binary(t), append(args, "--dir", cluster)...).Run())
+	}
 }
 
 // reopened returns the path that a folder's handle leads to on a mount, or the error.
@@ -88,4 +93,27 @@ func TestAVendorsJobFollowsAFolderThatMovesInTheTop(t *testing.T) {
 	defer job.Close()
 	must(t, errors.Join(os.Rename(whole.dir+"/reef/shot", whole.dir+"/reef/moved"), os.Mkdir(whole.dir+"/reef/moved/take", 0o755)))
 	must(t, exec.Command("timeout", "--signal=KILL", "60", "ls", fmt.Sprintf("/proc/%d/fd/%d/take", os.Getpid(), job.Fd())).Run())
+}
+
+// It takes a file on another shard than its folder, so there are many.
+func TestAVendorClosesASavedFileThatHasLeftItsProject(t *testing.T) {
+	knownbug.Open(t, "Q26", "the close gives EIO")
+	const files = 32
+	own, start := withACLs(t, true)
+	dir, credential := start().dir, t.TempDir()+"/reef.pem"
+	must(t, os.Mkdir(dir+"/reef", 0o755))
+	for i := range files {
+		outer := fmt.Sprint(dir, "/", i)
+		must(t, errors.Join(os.Mkdir(outer, 0o755), os.WriteFile(outer+"/skin", nil, 0o644), os.Link(outer+"/skin", fmt.Sprint(dir, "/reef/", i))))
+	}
+	makeReef(t, own.Dir(), credential)
+	vendor := startMountWith(t, own, openTempDir(t), credential)
+	for i := range files {
+		file, err := os.OpenFile(fmt.Sprint(vendor.dir, "/", i), os.O_RDWR, 0)
+		must(t, err)
+		must(t, errors.Join(errorOf(file.WriteString("oak")), errorOf(file.WriteString("elm")), file.Sync(), os.Remove(fmt.Sprint(dir, "/reef/", i))))
+		if errors.Is(file.Close(), unix.EIO) {
+			t.Fatal("the close gives EIO")
+		}
+	}
 }
