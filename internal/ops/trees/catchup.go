@@ -205,7 +205,7 @@ func (c *cloning) drop(ctx context.Context, in *folder, name string) error {
 func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	var mu sync.Mutex // It guards found.
 	var found []arrival
-	err := inParallel(ctx, c.lacking(), func(ctx context.Context, arrivals []arrival) error {
+	err := inParallel(ctx, c.lacking(c.hasLinks), func(ctx context.Context, arrivals []arrival) error {
 		at, err := c.choosePlace(ctx, arrivals)
 		if mu.Lock(); at != nil {
 			found = append(found, *at)

@@ -231,6 +231,13 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from original, dir i
 	return f.copied, err
 }
 
+var errLinkChanged = errors.New("it has several names, and both it and they have changed meanwhile, so nothing was cloned: try again, or clone from a snapshot")
+
+func (c *cloning) hasLinks(ino ident.Ino) bool {
+	_, has := c.links.Load(ino)
+	return has
+}
+
 func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, name string) (copied state, err error) {
 	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{from: &from.Attr, made: make(chan struct{})})
 	first := known.(*firstLink)
@@ -252,8 +259,10 @@ func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, 
 		if _, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino}); err == nil || !c.catchesUp() || unlessGone(err) != nil {
 			return first.copied, err
 		}
+	} else if kept, err := c.live.Stat(ctx, first.ino); unlessGone(err) != nil || err == nil && kept.Nlink > 0 {
+		return 0, cmp.Or(err, errLinkChanged)
 	}
-	c.links.CompareAndDelete(from.Ino, first) // The first copy is outdated, or has been dropped.
+	c.links.CompareAndDelete(from.Ino, first) // The first copy has been dropped.
 	return c.copyOrLink(ctx, from, dir, name)
 }
 

@@ -249,9 +249,21 @@ func (l *ledger) copiedAs(in *folder, name string) ident.Ino {
 	return in.has[nameHash(name)]
 }
 
-// lacking returns the arrivals of each inode that the clone has under no name. No visit may be running.
-func (l *ledger) lacking() [][]arrival {
+// lacking returns the arrivals of each inode that the clone has under no name. For a file with hard links one name does not
+// stand for another, so each of its arrivals counts alone. No visit may be running.
+func (l *ledger) lacking(hasLinks func(ident.Ino) bool) (all [][]arrival) {
 	left := maps.Clone(l.arrivals)
+	for ino, arrivals := range l.arrivals {
+		if !hasLinks(ino) {
+			continue
+		}
+		delete(left, ino)
+		for _, at := range arrivals {
+			if at.in.has[nameHash(at.Name)] != ino {
+				all = append(all, []arrival{at})
+			}
+		}
+	}
 	for _, f := range l.met {
 		if len(left) > 0 && f.isKept() {
 			for _, ino := range f.has {
@@ -259,7 +271,7 @@ func (l *ledger) lacking() [][]arrival {
 			}
 		}
 	}
-	return slices.Collect(maps.Values(left))
+	return slices.AppendSeq(all, maps.Values(left))
 }
 
 // noteDrops unsettles the round if a dropped copy had more than is known to have arrived in it. No visit may be running.
