@@ -19,8 +19,15 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
+func simulateAtBothLevels(t *testing.T, options simcluster.Options, test func(w world)) {
+	t.Parallel()
+	for _, options.Level = range []level.Level{level.Previous, level.Current} {
+		t.Run(fmt.Sprintf("level %d", options.Level), func(t *testing.T) { simulate(t, options, test) })
+	}
+}
+
 func TestAProjectThatWasOverItsQuotaRefillsOnlyUpToIt(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 76, Shards: 2, Level: level.Previous}, func(w world) {
+	simulateAtBothLevels(t, simcluster.Options{Seed: 76, Shards: 2}, func(w world) {
 		const piece, quota = 1000, 3000
 		c := w.client("artist")
 		for name, hadQuota := range map[string]bool{"first": false, "lowered": true} {
@@ -56,14 +63,14 @@ func (w world) lendToAShowThatEnds(c *fsclient.Client) ident.Ino {
 }
 
 func TestAQuotaEndsWithItsProject(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 77, Shards: 2, Level: level.Previous}, func(w world) {
+	simulateAtBothLevels(t, simcluster.Options{Seed: 77, Shards: 2}, func(w world) {
 		c := w.client("artist")
 		w.write(c, w.lendToAShowThatEnds(c), 100, make([]byte, 100))
 	})
 }
 
 func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 78, Shards: 2, Level: level.Previous}, func(w world) {
+	simulateAtBothLevels(t, simcluster.Options{Seed: 78, Shards: 2}, func(w world) {
 		w.lendToAShowThatEnds(w.client("artist"))
 		if got := w.adopt("library").Usage; got != (project.Usage{Bytes: 100, Files: 2}) {
 			w.Errorf("the library counts %+v", got)
@@ -72,7 +79,7 @@ func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 82, Shards: 4, Level: level.Previous}, func(w world) {
+	simulateAtBothLevels(t, simcluster.Options{Seed: 82, Shards: 4}, func(w world) {
 		c := w.client("artist")
 		_, err := c.Link(w.ctx, root, fsop.Link{Ino: w.lendToAShowThatEnds(c), Dir: ident.Root, Name: "again"})
 		w.must(err)
@@ -80,8 +87,8 @@ func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
 }
 
 func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
-	vendorFollows := func() (follows bool) {
-		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4, Level: level.Previous}, func(w world) {
+	vendorFollows := func(at level.Level) (follows bool) {
+		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4, Level: at}, func(w world) {
 			c := w.client("artist")
 			library, show := w.create(c, ident.Root, "library", syscall.S_IFDIR), w.create(c, ident.Root, "show", syscall.S_IFDIR)
 			texture := w.create(c, library, "texture", syscall.S_IFREG)
@@ -106,11 +113,11 @@ func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
 		})
 		return follows
 	}
-	if vendorFollows() {
+	if vendorFollows(level.Previous) || vendorFollows(level.Current) {
 		t.Error("the removed project's vendor reaches the file in another project")
 	}
 	defer shard.RuleProjectsEnd.Omit()()
-	if !vendorFollows() {
+	if !vendorFollows(level.Previous) {
 		t.Error("nothing went wrong without the rule")
 	}
 }
@@ -181,7 +188,7 @@ func TestTheRoomThatARemovalMakesCanBeUsedAtOnce(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectIsNotLinkedPastAQuota(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 86, Shards: 4, Level: level.Previous}, func(w world) {
+	simulateAtBothLevels(t, simcluster.Options{Seed: 86, Shards: 4}, func(w world) {
 		c := w.client("artist")
 		texture, reef := w.lendToAShowThatEnds(c), w.create(c, ident.Root, "reef", syscall.S_IFDIR)
 		w.adopt("reef")
