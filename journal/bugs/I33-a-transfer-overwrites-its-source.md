@@ -14,4 +14,4 @@
 
 **Cost.** One read of the mount table and a few listings, by reasoning.
 
-**Limits.** A refused job has already made its empty target folder. A gateway that shows other inode numbers than the tree's hides the nesting.
+**Limits.** A refused job has already made its empty target folder. A gateway that shows other inode numbers than the tree's hides the nesting. `mount.TestATransferThroughAGatewayThatRenumbersSparesItsSource` is marked for that. A FUSE loopback stands for the gateway, and the test passes if that keeps the numbers.

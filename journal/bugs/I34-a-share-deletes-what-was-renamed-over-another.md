@@ -12,4 +12,4 @@
 
 **Cost.** A share that deletes anything takes a `stat` of every selected file of the source, where it only listed them. That was not timed. A folder's time cannot spare it, since other shares set the time of the copy too.
 
-**Limits.** Replacing a copy is no deletion. If the file that had the name has itself moved to a third share, it has no copy until that share runs.
+**Limits.** Replacing a copy is no deletion. If the file that had the name has itself moved to a third share, it has no copy until that share runs. `TestAShareKeepsACopyOfAReplacedFileThatHasMoved` is marked for that.

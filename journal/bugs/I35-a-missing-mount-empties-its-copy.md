@@ -12,4 +12,4 @@
 
 **Cost.** One more change for each mount, once, by reasoning.
 
-**Limits.** It needs an earlier import at level 5 that has seen the mount. As at the top, a bare folder with stray entries passes for the volume.
+**Limits.** It needs an earlier import at level 5 that has seen the mount. As at the top, a bare folder with stray entries passes for the volume. `TestAMissingMountThatNoImportHasSeenKeepsItsCopy` and `TestAStrayFileDoesNotPassForAMissingMount` are marked for these.

@@ -12,4 +12,4 @@
 
 **Cost.** A mount that is still bound elsewhere now counts as busy, and so waits about a second longer before it exits. That is reasoned.
 
-**Test.** `fusedev.TestUnmountingSparesAMountThatHasJustTakenTheFolder`, seen to fail without the fix.
+**Test.** `fusedev.TestUnmountingSparesAMountThatHasJustTakenTheFolder`, seen to fail without the fix. `TestAUsersUnmountingSparesAMountThatHasJustTakenTheFolder` is marked for what is left.

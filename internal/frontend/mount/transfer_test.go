@@ -8,7 +8,11 @@ import (
 	"syscall"
 	"testing"
 
+	fusefs "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
@@ -88,5 +92,25 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 		if out, err := shoal(args...); err != nil {
 			t.Errorf("%v: %v: %s", args, err, out)
 		}
+	}
+}
+
+func TestATransferThroughAGatewayThatRenumbersSparesItsSource(t *testing.T) {
+	knownbug.Open(t, "I33", "has overwritten its source")
+	own, start := withACLs(t, true)
+	whole, gateway := start().dir, t.TempDir()
+	frame := whole + "/reef/in/frame"
+	must(t, errors.Join(os.MkdirAll(whole+"/reef/in/in", 0o755), os.WriteFile(frame, []byte("outer"), 0o644), os.WriteFile(whole+"/reef/in/in/frame", []byte("nested"), 0o644)))
+	// A loopback mixes a file's device into its number, unless that is the device which it is told here.
+	root := &fusefs.LoopbackRoot{Path: whole, Dev: 0}
+	root.RootNode = &fusefs.LoopbackNode{RootData: root}
+	server, err := fusefs.Mount(gateway, root.RootNode, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true}})
+	must(t, err)
+	defer func() { must(t, server.Unmount()) }()
+	out, err := exec.Command(devtest.Binary(t), "import", gateway+"/reef/in", "/reef", "--trust-modes", "--dir", own.Dir()).CombinedOutput()
+	if got, _ := os.ReadFile(frame); string(got) == "nested" {
+		t.Errorf("the import has overwritten its source, and ends with %v: %s", err, out)
+	} else if string(got) != "outer" || !strings.Contains(string(out), "inside the other") {
+		t.Errorf("the source has %q, and the import ends with %v: %s", got, err, out)
 	}
 }

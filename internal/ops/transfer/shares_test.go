@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestEveryShareReportsAnEntryOfUnknownType(t *testing.T) {
@@ -154,5 +155,18 @@ func TestAShareDeletesBesideAFileWhoseAttributesItCannotRead(t *testing.T) {
 	}
 	if left := s.sh("find ../out -name gone"); left != "" {
 		t.Errorf("these are left: %q", left)
+	}
+}
+
+func TestAShareKeepsACopyOfAReplacedFileThatHasMoved(t *testing.T) {
+	knownbug.Open(t, "I34", "has replaced the only copies")
+	s := localStudio(t)
+	inEach := func(script string) { s.sh("for i in 1 2 3 4 5 6 7 8 9; do mkdir -p $i; (cd $i; " + script + "); done") }
+	inEach("mkdir work pub old; echo v1 $i > pub/final; touch -d @${i}50 pub/final; echo v2 $i > work/v2; touch -d @${i}00 work/v2")
+	s.copyLocally(plain)
+	inEach("mv pub/final old/v1; mv work/v2 pub/final")
+	s.copyLocally(transfer.Options{Delete: true, Shares: 3})
+	if lost := s.sh(`grep -rh v1 . | while read line; do grep -rq "$line" ../out || echo $line; done`); lost != "" {
+		t.Errorf("the share has replaced the only copies of %q", lost)
 	}
 }
