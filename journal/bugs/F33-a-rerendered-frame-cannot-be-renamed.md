@@ -6,8 +6,19 @@
 
 **Cause.** Only the mount's own change cleared its note of the loss.
 
-**Fix.** The mount notes the version of the bytes at the loss, and a later one clears that note. The version is only in memory, so a mount that has restarted since still refuses until it changes the file itself.
+**Fix.** The mount notes the version of the bytes at the loss, and a later one clears that note.
 
 **Cost.** One `stat` for each loss, and for each rename of such a file.
 
 **Test.** `mount.TestAQuotaLeavesAPrefixOfTheUnsavedWrites`.
+
+**That fix missed the commonest case,** as another tester, a model, showed. If the frame was rewritten while its first worker was frozen, the version at the loss was already the rewrite's. A remount also forgot the version.
+
+Now, if the owner hears of the loss and finds nothing to mark, the mount notes the version after its own last change. The owner keeps the first lease that was broken since the bytes changed, where it kept the last, so that a second break does not pass for a rewrite.
+The version is in the keeper's record, with a tag beside it, since 0.4.0 leaves those words unset. By reasoning, this adds no call.
+
+We passed over trusting the mount's own version alone, since a write may have been made whose reply was lost. We also passed over trusting the owner alone, since a salvage can lose the lease.
+
+**Where the mount cannot tell, it still refuses** a file that was rewritten before it learnt of the loss. That is so if the lease is from before the upgrade was finalized, or from an earlier serving process. Any other worker can rename the file.
+
+**Tests.** `mount.TestAFileThatWasRewrittenBeforeItsWriterLearntOfALossIsRenamed` and `fsclient.TestALaterBrokenLeaseDoesNotHideALostWrite`.

@@ -28,6 +28,9 @@ type Numbered struct {
 	Fresh                 bool
 }
 
+// Superseded reports whether the owner has heard of a lost write under the lease, and has found nothing to mark.
+func (l *WriteLease) Superseded() bool { return l.superseded.Load() }
+
 // WriteNumbered returns once at most fsop.MaxIO bytes are durable. Once the lease is closed, it fails with EIO.
 // After any refusal but OutOfTurn, nobody can rename or link the file until its bytes change.
 func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte) (fsop.Attr, error) {
@@ -39,8 +42,10 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) && level.Pleas.Open(l.client.Level()) {
 		// The mark counts as a write, so the client tells of it again if a salvage loses it.
-		if mark, err := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name); err == nil && mark.Version != 0 {
+		if mark, untold := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name); untold == nil && mark.Version != 0 {
 			l.client.drafts.wrote(*mark)
+		} else if untold == nil {
+			l.superseded.Store(true)
 		}
 	}
 	l.client.forecast.wrote(l.name.Ino, result.Attr.Size)

@@ -237,6 +237,27 @@ func TestNobodyPublishesAFileWhoseWriterHasLostAnUnsavedWrite(t *testing.T) {
 	})
 }
 
+func TestALaterBrokenLeaseDoesNotHideALostWrite(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "draft", nil)
+		var leases [2]*fsclient.WriteLease
+		for i := range leases {
+			time.Sleep(time.Minute)
+			if leases[i] = must(f.LeaseUnsaved(ctx, root)); !leases[i].AllowsUnsaved() {
+				p.Fatal("the lease allows no unsaved writes")
+			}
+			p.cluster.Cut("a")
+			_, _, err := p.b.Stat(ctx, f.Ino())
+			p.want(err, nil)
+			p.cluster.Heal("a")
+		}
+		_, err := leases[0].WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("lost"))
+		p.want(err, syscall.EIO)
+		_, err = p.b.Link(ctx, root, fsop.Link{Ino: f.Ino(), Dir: ident.Root, Name: "frame"})
+		p.want(err, syscall.EIO)
+	})
+}
+
 func TestAFileThatHasLostAWriteDoesNotBecomeImmutable(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
 		f := p.create(ctx, "frame", nil)

@@ -64,6 +64,8 @@ type WriteLease struct {
 	abandoned   atomic.Bool // some stores are lost
 	writingBack atomic.Int64
 	progressed  atomic.Int64 // the clock.Instant of the recall, or of the last sign that the holder is not at fault
+
+	superseded atomic.Bool
 }
 
 // writeLeases has at most one lease for each inode, from when it is asked for until it is closed.

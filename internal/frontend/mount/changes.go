@@ -95,6 +95,7 @@ func (fs *fileSystem) changeFile(r *request, n *node, c fileChange, change func(
 
 	n.mu.Lock()
 	if err == nil {
+		n.unsaved.noteSaved(attr.DataVersion)
 		if n.expectLanding(&c, &attr); c.resizes || c.op == fusedev.Write && !c.unsaved {
 			fs.saver.noteChange(n)
 		}

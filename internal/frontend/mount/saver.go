@@ -70,11 +70,14 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 	}
 	n.askedAt = leaseClock.Now()
 	n.mu.Unlock()
+	breakIsNoted := level.Pleas.Open(s.fs.client.Level())
 	lease, err := h.LeaseUnsaved(r.Context(), userOf(r))
 	if n.mu.Lock(); err != nil {
 		return false, err
 	}
-	u.lease, u.taken, u.waited = lease, 0, 0
+	if u.lease, u.taken, u.waited, u.savedAt = lease, 0, 0, 0; breakIsNoted {
+		u.savedAt = lease.AttrAtGrant().DataVersion
+	}
 	if s.fs.takeWriteLease(n, lease); !lease.AllowsUnsaved() {
 		s.fs.endWriteLease(n, lease)
 		return false, nil
@@ -191,19 +194,20 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 		attr, err = lease.WriteNumbered(ctx, write, data)
 		n.mu.Lock()
 	}
-	if err != nil && !u.Short {
+	shortAt := u.savedAt
+	if err != nil && !u.Short && (shortAt == 0 || !lease.Superseded()) {
 		n.mu.Unlock()
-		version := s.dataVersion(ctx, n)
+		shortAt = s.dataVersion(ctx, n)
 		n.mu.Lock()
-		u.shortAt = version
 	}
 	if ctx.Err() != nil {
 		return
 	}
 	if err == nil {
 		n.noteAttr(&attr)
+		u.noteSaved(attr.DataVersion)
 	} else if !u.Short {
-		s.lose(n, sent, err)
+		s.lose(n, sent, shortAt, err)
 	}
 	s.dropFirst(n)
 	if u.sending--; u.sending == 0 {
@@ -218,7 +222,7 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 }
 
 // lose takes in that a run is refused. The later ones are then never made. It needs n.mu.
-func (s *saver) lose(n *node, refused *run, err error) {
+func (s *saver) lose(n *node, refused *run, shortAt ident.Pos, err error) {
 	s.fs.log.Error("writes that had returned are lost, so the file's writers get an error", "inode", n.ino, "offset", refused.Offset, "error", err)
 	errno, _ := errors.AsType[syscall.Errno](err)
 	if errno != unix.EDQUOT && errno != unix.ENOSPC {
@@ -226,7 +230,7 @@ func (s *saver) lose(n *node, refused *run, err error) {
 	}
 	n.lost++
 	n.saveStores()
-	n.unsaved.Failure = errno
+	n.unsaved.Failure, n.unsaved.ShortAt, n.unsaved.ShortAfter = errno, shortAt, n.unsaved.Last
 	n.unsaved.save()
 	n.unsaved.Short = true
 	n.unsaved.save()
@@ -274,10 +278,10 @@ func (s *saver) checkWhole(ctx context.Context, n *node) error {
 	u := &n.unsaved
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if shortAt := u.shortAt; u.Short && shortAt != 0 {
+	if shortAt := u.ShortAt; u.Short && shortAt != 0 && u.ShortAfter == u.Last {
 		n.mu.Unlock()
 		mended := s.fs.client.IsWrittenSince(ctx, fsop.FileVersion{Ino: n.ino, Version: shortAt})
-		if n.mu.Lock(); mended && u.shortAt == shortAt {
+		if n.mu.Lock(); mended && u.ShortAt == shortAt {
 			s.noteChange(n)
 		}
 	}

@@ -200,6 +200,34 @@ func TestALostWriteFailsAllThatFollowsIt(t *testing.T) {
 	a.wantContent("frame", "again")
 }
 
+func TestAFileThatWasRewrittenBeforeItsWriterLearntOfALossIsRenamed(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	names, release := []string{"early", "late", "short"}, b.holdSaves()
+	var files []*os.File
+	for _, name := range names {
+		file := b.startFrame(name, os.O_WRONLY)
+		add(t, file, "lost")
+		files = append(files, file)
+	}
+	var breaks errgroup.Group
+	for _, name := range names {
+		breaks.Go(func() error { _, err := os.ReadFile(a.path(name)); return err })
+	}
+	must(t, breaks.Wait())
+	a.write("early", "again")
+	release()
+	for _, file := range files {
+		wantError(t, file.Close(), unix.EIO)
+	}
+	must(t, b.rename("early", "early.exr"))
+	b.wantContent("early.exr", "again")
+	wantError(t, b.rename("late", "late.exr"), unix.EIO)
+	a.write("late", "again")
+	b.restart()
+	must(t, b.rename("late", "late.exr"))
+	wantError(t, b.rename("short", "short.exr"), unix.EIO)
+}
+
 func TestUnsavedWritesOutliveTheServingProcess(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
 	for how, replace := range map[string]func(){"crash": b.crash, "restart": b.restart} {

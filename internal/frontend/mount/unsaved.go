@@ -34,6 +34,9 @@ type unsavedRecord struct {
 	Failure syscall.Errno
 	// Short is set from such a loss until a later handle changes the file's bytes.
 	Short bool
+	// ShortAt is the version of the bytes that are Short. It counts only if ShortAfter is Last, since 0.4.0 sets neither.
+	ShortAfter requestTag
+	ShortAt    ident.Pos
 }
 
 // requestTag is the end of a request's number. It leaves room for a length in the same word.
@@ -79,8 +82,8 @@ type unsaved struct {
 	newest  uint64 // It is the number of the last request that this process has taken.
 	// outOfTurn is set from when a run has overtaken another until none is in flight.
 	outOfTurn bool
-	// shortAt is the version of the bytes that are Short, or zero if this process does not know it.
-	shortAt ident.Pos
+	// savedAt is the version of the bytes after this process's last change. It is zero unless the owner would note a break of the lease.
+	savedAt ident.Pos
 
 	lease *fsclient.WriteLease // It is the last under which the owner has allowed such writes.
 	taken int                  // This many writes were taken under it.
@@ -98,6 +101,12 @@ func (u *unsaved) tail(r *request, offset, length uint64) *run {
 		return nil
 	}
 	return last
+}
+
+func (u *unsaved) noteSaved(version ident.Pos) {
+	if u.savedAt != 0 {
+		u.savedAt = max(u.savedAt, version)
+	}
 }
 
 func (u *unsaved) isFull() bool { return len(u.runs) >= mostRuns || u.bytes >= mostRunBytes }

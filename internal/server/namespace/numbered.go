@@ -52,7 +52,7 @@ func (n *inode) takeTurn(w *fsop.Write) (repeated bool, _ error) {
 // It returns the position of the mark, or zero.
 func (t *Txn) LoseWrites(lease fsop.WriteLease) (marked ident.Pos, _ error) {
 	node, open, err := t.leased(lease)
-	if open && node.Unsaved || node.Broken != 0 && node.Broken == lease.Grant {
+	if open && node.Unsaved || node.Broken != 0 && node.Broken <= lease.Grant {
 		node.Short, t.Summary.LastChange, marked = true, t.pos, t.pos
 		t.putRow(inodeKey(node.Ino), &node)
 	}

@@ -78,7 +78,7 @@ type inode struct {
 	ListsInside bool
 	// Pleads is set if the holder of the lease with Unsaved can fsop.Plead.
 	Pleads bool
-	// Broken is the Grant of such a lease that was closed without its holder, until the file's bytes are next changed.
+	// Broken is the Grant of the first such lease that was closed without its holder, until the file's bytes are next changed.
 	Broken ident.Pos
 	// HeldAt is when a repair last asked that its names stay as they are, or zero.
 	HeldAt fsop.Time

@@ -111,7 +111,7 @@ func (t *Txn) CloseWrites(lease fsop.WriteLease) error { return t.closeWrites(le
 func (t *Txn) closeWrites(lease fsop.WriteLease, broken bool) error {
 	node, open, err := t.leased(lease)
 	if open {
-		if node.Pleads = false; broken && node.Unsaved && level.Pleas.Open(t.Level()) {
+		if node.Pleads = false; broken && node.Unsaved && node.Broken == 0 && level.Pleas.Open(t.Level()) {
 			node.Broken = node.Grant
 		}
 		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0
