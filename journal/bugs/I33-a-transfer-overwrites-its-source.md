@@ -15,3 +15,5 @@
 **Cost.** One read of the mount table and a few listings, by reasoning.
 
 **Limits.** A refused job has already made its empty target folder. A gateway that shows other inode numbers than the tree's hides the nesting. `mount.TestATransferThroughAGatewayThatRenumbersSparesItsSource` is marked for that. A FUSE loopback stands for the gateway, and the test passes if that keeps the numbers.
+
+A later tester imported a folder onto itself through a gateway, which stripped its attributes. Two tops with one number and one change time now count as the same. `mount.TestAnImportOntoItselfThroughAGatewayIsRefused` shows that. An untouched top of a restored tree is then refused through a gateway too.

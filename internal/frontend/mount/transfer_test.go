@@ -10,6 +10,7 @@ import (
 
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
@@ -98,19 +99,35 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 func TestATransferThroughAGatewayThatRenumbersSparesItsSource(t *testing.T) {
 	knownbug.Open(t, "I33", "has overwritten its source")
 	own, start := withACLs(t, true)
-	whole, gateway := start().dir, t.TempDir()
+	whole := start().dir
 	frame := whole + "/reef/in/frame"
 	must(t, errors.Join(os.MkdirAll(whole+"/reef/in/in", 0o755), os.WriteFile(frame, []byte("outer"), 0o644), os.WriteFile(whole+"/reef/in/in/frame", []byte("nested"), 0o644)))
-	// A loopback mixes a file's device into its number, unless that is the device which it is told here.
-	root := &fusefs.LoopbackRoot{Path: whole, Dev: 0}
-	root.RootNode = &fusefs.LoopbackNode{RootData: root}
-	server, err := fusefs.Mount(gateway, root.RootNode, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true}})
-	must(t, err)
-	defer func() { must(t, server.Unmount()) }()
+	gateway := reexport(t, whole, 0)
 	out, err := exec.Command(devtest.Binary(t), "import", gateway+"/reef/in", "/reef", "--trust-modes", "--dir", own.Dir()).CombinedOutput()
 	if got, _ := os.ReadFile(frame); string(got) == "nested" {
 		t.Errorf("the import has overwritten its source, and ends with %v: %s", err, out)
 	} else if string(got) != "outer" || !strings.Contains(string(out), "inside the other") {
 		t.Errorf("the source has %q, and the import ends with %v: %s", got, err, out)
+	}
+}
+
+// reexport stands in for a gateway. It mixes a file's device into its number, unless that is the given device.
+func reexport(t *testing.T, dir string, device uint64) string {
+	gateway, root := t.TempDir(), &fusefs.LoopbackRoot{Path: dir, Dev: device}
+	root.RootNode = &fusefs.LoopbackNode{RootData: root}
+	server, err := fusefs.Mount(gateway, root.RootNode, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true}})
+	must(t, err)
+	t.Cleanup(func() { must(t, server.Unmount()) })
+	return gateway
+}
+
+func TestAnImportOntoItselfThroughAGatewayIsRefused(t *testing.T) {
+	own, start := withACLs(t, true)
+	whole := start().dir
+	var reef unix.Stat_t
+	must(t, errors.Join(os.Mkdir(whole+"/reef", 0o755), unix.Stat(whole+"/reef", &reef)))
+	out, err := exec.Command(devtest.Binary(t), "import", reexport(t, whole, reef.Dev)+"/reef", "/reef", "--trust-modes", "--dir", own.Dir()).CombinedOutput()
+	if !strings.Contains(string(out), "inside the other") {
+		t.Errorf("the import ends with %v: %s", err, out)
 	}
 }

@@ -67,19 +67,19 @@ func (j *Job) checkNotSource(ctx context.Context, to *node) error {
 // restored tree has the same, so it asks which cluster the mount is of.
 //
 // A gateway does not say that. It then goes by the name or the change time, unless the one is the other's copy, which may well
-// have both. The source is looked at before and after the target, in case the folder is busy.
+// have both. Two tops go by the change time alone. The source is looked at before and after the target, in case the folder is busy.
 func (j *Job) isSameFolder(ctx context.Context, from, to *node) bool {
 	if from.Ino != to.Ino || from.Snapshot != 0 {
 		return false
 	} else if same, known := showsCluster(j.bare.source, from, j.bare.target); known {
 		return same
-	} else if same, known := showsCluster(j.bare.target, to, j.bare.source); known || from.path() == to.path() {
+	} else if same, known := showsCluster(j.bare.target, to, j.bare.source); known || from.parent != nil && from.path() == to.path() {
 		return same
 	}
 	before, err1 := describeAgain(ctx, j.source, from)
 	between, err2 := describeAgain(ctx, j.target, to)
 	after, err3 := describeAgain(ctx, j.source, from)
-	return from.name == to.name || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
+	return from.name == to.name && from.path() != to.path() || cmp.Or(err1, err2, err3) != nil || before.Ctime <= between.Ctime && between.Ctime <= after.Ctime
 }
 
 // showsCluster reports whether a folder of one side is in a mount of the other, if it is in a mount of any cluster.
