@@ -55,12 +55,14 @@ Some fixes' tests had never been seen to fail. So we took each part of those fix
 | F14 | The errors of `ReadDir`, of `FS.Snapshot` and of an entry's `Info` | The tests fail for the first two. The third has no test: three tries at one passed without it. |
 
 ## A third pass
-Three more testers found 16 bugs in parts that had had little testing: autofs, nested transfers, storage classes, slowing and the autoscaler. Two others then tried the fixes.
+Three more testers found 16 bugs in parts that had had little testing: autofs, nested transfers, storage classes, slowing and the autoscaler. Four others then tried the fixes.
 
 | Fixes | Finds | Of those, caused or widened by these fixes |
 | --- | --- | --- |
 | Projects, clones, the audit log and set-id bits | 2 | 2 |
 | Import, export, backup, the autoscaler and Samba | 10 | 6 |
+| The mount's exits, faults and slowing | 2 | 1 |
+| The servers, and the mends of the first two rows | 2 | 1 |
 
 Three of the six came from one new guard, which looked at more than the job would ever touch, or judged sameness by less than it needed.
 

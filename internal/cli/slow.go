@@ -30,8 +30,8 @@ The limits hold on each mount apart. They count opens, reads, writes and other c
 A call that others would have to wait for is not delayed itself, but delays the user's next call. That covers a read
 through a mapping of a file that can change, a move between folders, and, while another user of the mount is using the
 same folder or file, a change of it, or a read if it is immutable. Nor is a long write delayed while another worker waits.
-No program's call is delayed by more than 2 s, nor a thread's first change in a folder by more than 0.25 s. So a job may
-stay above a very low limit. An import or an export keeps to any limit.
+No program's call is delayed by more than 2 s, so a job with many threads may stay above a very low limit. An import or an
+export keeps to any limit.
 Mounts keep to this by themselves, and those of release 0.3.0 do not. "shoal status" lists what is slowed.`,
 		Example: `  shoal slow --user 2007 --host worker17 --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal slow --user 2007 --host worker17 --undo --dir /tmp/demo`,

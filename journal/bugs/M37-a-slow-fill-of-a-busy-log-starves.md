@@ -10,6 +10,7 @@
 The tester's case then had a longest fault of 3.7 s on the busy link, 3.9 s with 120 ms between zones, and 1.1 s at 4 MiB/s. Each figure is from one run.
 
 **Cost.** A change can wait for a slow reader's fill for 800 ms, where it waited for 100. In that case the writer made 461 appends in 25 s, against 657 in the tester's run without the fix. After a refusal, those pages come one by one.
+**Still open:** at 2 MiB/s beside an appender, a tester's mapping read 7 pages in 12 s, and none before the fix. Each fault probably begins its three reads anew. `mount.TestAMappingOfABusyLogKeepsUpWithANarrowLink` is marked.
 By reasoning, a fault can still starve while every read of a single page takes over 800 ms.
 
 **Test.** `mount.TestASlowFillOfABusyLogEnds`. Without the fix, both of its cases end only once the appends have.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestASlowFillOfABusyLogEnds(t *testing.T) {
@@ -21,15 +22,7 @@ func TestASlowFillOfABusyLogEnds(t *testing.T) {
 			a.write("log", strings.Repeat("x", 1<<16))
 			mapped, view := b.mapFile("log", os.O_RDONLY, 1<<16)
 			log, sink := a.open("log", os.O_WRONLY|os.O_APPEND), folder{t: t, root: t.TempDir()}
-			busy, stop := context.WithTimeout(t.Context(), time.Minute)
-			var appender errgroup.Group
-			defer func() { stop(); must(t, appender.Wait()) }()
-			appender.Go(func() (err error) {
-				for ; err == nil && busy.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					_, err = log.WriteString("y")
-				}
-				return err
-			})
+			busy := keepAppending(t, log)
 			out := sink.open("copy", os.O_WRONLY|os.O_CREATE)
 			_, err := out.Write(view[:1])
 			must(t, err)
@@ -40,5 +33,31 @@ func TestASlowFillOfABusyLogEnds(t *testing.T) {
 			}
 			sink.wantContent("copy", "xx")
 		})
+	}
+}
+
+// keepAppending does so for a minute, or until the test ends.
+func keepAppending(t *testing.T, log *os.File) context.Context {
+	busy, stop := context.WithTimeout(t.Context(), time.Minute)
+	var appender errgroup.Group
+	t.Cleanup(func() { stop(); must(t, appender.Wait()) })
+	appender.Go(func() (err error) {
+		for ; err == nil && busy.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_, err = log.WriteString("y")
+		}
+		return err
+	})
+	return busy
+}
+
+func TestAMappingOfABusyLogKeepsUpWithANarrowLink(t *testing.T) {
+	knownbug.OnRequest(t, "M37") // It takes a minute.
+	const size = 3 << 20
+	a, b := twoMounts(t, mount.RuleWideLinks)
+	a.write("log", strings.Repeat("x", size))
+	_, view := b.mapFile("log", os.O_RDONLY, size)
+	busy := keepAppending(t, a.open("log", os.O_WRONLY|os.O_APPEND))
+	if must(t, os.WriteFile(t.TempDir()+"/copy", view, 0o644)); busy.Err() != nil {
+		t.Error("the copy ended only once the appends had")
 	}
 }

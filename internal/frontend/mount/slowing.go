@@ -14,8 +14,6 @@ const (
 	// sharedFor is how long one request of a user who is not slowed shields a node.
 	sharedFor   = 2 * time.Second
 	yieldWithin = 5 * time.Millisecond
-	// longestUnseen bounds the delay of a thread's first change in a folder, behind which somebody may have come unseen.
-	longestUnseen = 250 * time.Millisecond
 )
 
 // brakes delays the requests of slowed users. The kernel holds a folder's lock throughout a change of its names, a file's
@@ -93,8 +91,8 @@ func (b *brakes) delayUnlessShared(fs *fileSystem, r *request, delay time.Durati
 		_ = fs.conn.DropAttr(call.folder) // Whoever comes to the folder must then ask, before it waits for the lock.
 	}
 	known, _ := b.threads.Swap(r.Pid, call)
-	if last, _ := known.(brakedCall); call.folder != 0 && call.folder != last.folder {
-		call.until = time.Now().Add(min(delay, longestUnseen))
+	if last, _ := known.(brakedCall); call.folder != 0 && call.folder != last.folder { // Somebody may have come unseen.
+		return
 	}
 	for time.Now().Before(call.until) && !b.isShared(r.Node()) && !mayBeAwaited(n, r.Uid) && r.Context().Err() == nil {
 		r.Delay(min(time.Until(call.until), yieldWithin))

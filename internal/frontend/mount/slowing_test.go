@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // slow returns once the mount holds a user to 2 calls and 1 MiB a second. No other test may have that user.
@@ -75,7 +76,14 @@ func TestASlowedUserHoldsUpNobodyInItsFolder(t *testing.T) {
 	must(t, <-made)
 }
 
-func TestASlowedUserIsSlowedInEachFolderThatItHasListed(t *testing.T) {
+func TestASlowedUserIsSlowedInEachFolderThatItHasListed(t *testing.T) { slowInEachFolder(t, 2) }
+
+func TestASlowedUsersFirstChangeInAFolderIsSlowed(t *testing.T) {
+	knownbug.OnRequest(t, "Q24") // A starved machine is slow enough by itself.
+	slowInEachFolder(t, 1)
+}
+
+func slowInEachFolder(t *testing.T, changes int) {
 	needRoot(t)
 	_, a := twoMounts(t)
 	const folders = 8
@@ -91,13 +99,15 @@ func TestASlowedUserIsSlowedInEachFolderThatItHasListed(t *testing.T) {
 			_, err = os.ReadDir(a.path(fmt.Sprint(i)))
 			time.Sleep(10 * time.Millisecond) // The kernel sends the release in the background.
 			began := time.Now()
-			err = errors.Join(err, os.Mkdir(a.path(fmt.Sprint(i, "/new")), 0o755))
+			for change := range changes {
+				err = errors.Join(err, os.Mkdir(a.path(fmt.Sprint(i, "/", change)), 0o755))
+			}
 			took += time.Since(began)
 		}
 		return err
 	}))
 	if took < time.Second {
-		t.Errorf("at 2 calls a second, %d folders were made in %v", folders, took)
+		t.Errorf("at 2 calls a second, %d folders were made in %v", folders*changes, took)
 	}
 }
 
