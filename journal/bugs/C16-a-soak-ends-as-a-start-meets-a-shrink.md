@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** It has none, since the window is a few milliseconds of a node's start. The soak has not been repeated since.
+**Test.** `devcluster.TestAStartFailsOnlyForANodeThatIsStillWanted`, seen to fail without the fix. It holds the starting node at a pipe in place of its credential.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -134,4 +135,38 @@ func TestFailedUpShowsTheCauseAndLeavesNothing(t *testing.T) {
 	if _, err := c.StoreCounters(t.Context()); err == nil || c.RunningNodes() != 0 {
 		t.Errorf("%d nodes run, and the store's counters give %v", c.RunningNodes(), err)
 	}
+}
+
+func TestAStartFailsOnlyForANodeThatIsStillWanted(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 4})
+	ctx := patient(t)
+	check(t, c.Fault(ctx, devcluster.Kill, "n3"))
+	// A node waits to read its credential from this pipe, and exits when that turns out empty.
+	credential := c.CredentialFile(creds.Node)
+	check(t, os.Remove(credential))
+	check(t, syscall.Mkfifo(credential, 0o600))
+	startWhile := func(meanwhile func()) error {
+		started := make(chan error, 1)
+		go func() { started <- c.Fault(ctx, devcluster.Start, "n3") }()
+		pipe, err := os.OpenFile(credential, os.O_WRONLY, 0)
+		check(t, err)
+		meanwhile()
+		check(t, pipe.Close())
+		return <-started
+	}
+
+	if err := startWhile(func() {}); err == nil || !strings.Contains(err.Error(), "n3 has exited") {
+		t.Errorf("the start of a wanted node that exited gave %v", err)
+	}
+	check(t, startWhile(func() {
+		shrinking, begun := context.WithCancel(ctx)
+		defer begun()
+		scaler, err := devcluster.Open(c.Dir())
+		check(t, err)
+		scaler.Progress = func(string) { begun() }
+		if err := scaler.Scale(shrinking, 3); !errors.Is(err, context.Canceled) {
+			t.Errorf("the shrink gave %v", err)
+		}
+	}))
 }
