@@ -31,10 +31,24 @@ const (
 	NoFiles
 	// ByHandler fails with ESTALE once the project has ended, and leaves the rest to the handler.
 	ByHandler
+	// ByInodesAtOnce is ByInodes for a method that waits for no change, since a change may be waiting for its caller.
+	ByInodesAtOnce
 )
 
-// Membership reports whether an inode is in a project. With orWas, it does not matter whether it has left, or that project has ended.
-type Membership func(_ context.Context, _ ident.Project, _ ident.Ino, orWas bool) (bool, error)
+// Leeway says how strictly a Membership is to answer.
+type Leeway uint8
+
+const (
+	// Strict waits for any change that may take the inode out of the project.
+	Strict Leeway = iota
+	// AtOnce passes over such a change. Nothing else can happen to the inode until that is over.
+	AtOnce
+	// OrWas also admits an inode that has left the project, or whose project has ended.
+	OrWas
+)
+
+// Membership reports whether an inode is in a project.
+type Membership func(context.Context, ident.Project, ident.Ino, Leeway) (bool, error)
 
 // A Holder is a ByInodes request that may do no more than keep, use or give up what its sender has been granted.
 // It is then admitted though the project may have ended, since the grant could lapse while another shard is asked about that.
@@ -79,9 +93,9 @@ func (s *Server) confiner(method string, confined Confinement, request reflect.T
 		return nil
 	case ByHandler:
 		return func(ctx context.Context, id ident.Project, _ reflect.Value) error {
-			return s.admit(ctx, id, id.Top(), false)
+			return s.admit(ctx, id, id.Top(), Strict)
 		}
-	case ByInodes, NoFiles:
+	case ByInodes, ByInodesAtOnce, NoFiles:
 	}
 	check := checkOfInodes(request)
 	if (check == nil) != (confined == NoFiles) {
@@ -90,13 +104,18 @@ func (s *Server) confiner(method string, confined Confinement, request reflect.T
 		return nil
 	}
 	return func(ctx context.Context, id ident.Project, req reflect.Value) error {
-		holder, is := reflect.TypeAssert[Holder](req.Addr())
-		return check(req, func(ino ident.Ino) error { return s.admit(ctx, id, ino, is && holder.OnlyHolds()) })
+		leeway := Strict
+		if holder, is := reflect.TypeAssert[Holder](req.Addr()); is && holder.OnlyHolds() {
+			leeway = OrWas
+		} else if confined == ByInodesAtOnce {
+			leeway = AtOnce
+		}
+		return check(req, func(ino ident.Ino) error { return s.admit(ctx, id, ino, leeway) })
 	}
 }
 
-func (s *Server) admit(ctx context.Context, id ident.Project, ino ident.Ino, orWas bool) error {
-	in, err := s.isIn(ctx, id, ino, orWas)
+func (s *Server) admit(ctx context.Context, id ident.Project, ino ident.Ino, leeway Leeway) error {
+	in, err := s.isIn(ctx, id, ino, leeway)
 	if err == nil && !in && RuleConfine.Kept() {
 		return syscall.ESTALE
 	}

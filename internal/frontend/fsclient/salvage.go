@@ -44,6 +44,26 @@ func (f *File) CheckKept(ctx context.Context, user fsop.User, seen ident.Pos) er
 	return err
 }
 
+// CheckKeptOutOfReach is CheckKept for a file that gives ESTALE. That has been lost, unless it has only left the client's project.
+func (f *File) CheckKeptOutOfReach(ctx context.Context) error {
+	if f.client.facts.Root == ident.Root {
+		return syscall.EIO
+	}
+	salvagedAt, err := f.client.salvagedAt(ctx, f.ino.Shard())
+	if began := f.ReliesOn(); err == nil && began != 0 && began < salvagedAt {
+		return syscall.EIO
+	}
+	return err
+}
+
+func (c *Client) salvagedAt(ctx context.Context, shard ident.Shard) (ident.Pos, error) {
+	reply, err := call(ctx, c, fsop.CheckDrafts, shard, &fsop.DraftsRequest{Shard: shard})
+	if err != nil {
+		return 0, err
+	}
+	return reply.SalvagedAt, nil
+}
+
 // ConfirmKept is CheckKept for the file's present version. A salvage outlasts every lease, so it sends nothing while the
 // file's attributes are leased, or within a lease's term of a change that the owner has accepted through f.
 func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
@@ -64,9 +84,8 @@ func (c *Client) IsWrittenSince(ctx context.Context, file fsop.FileVersion) bool
 	if err != nil || now.DataVersion <= file.Version {
 		return false
 	}
-	shard := file.Ino.Shard()
-	reply, err := call(ctx, c, fsop.CheckDrafts, shard, &fsop.DraftsRequest{Shard: shard})
-	return err == nil && now.DataVersion > reply.SalvagedAt
+	salvagedAt, err := c.salvagedAt(ctx, file.Ino.Shard())
+	return err == nil && now.DataVersion > salvagedAt
 }
 
 // RuleNoReadAcrossUndo keeps a reader from mixing what it had before a salvage with older bytes.

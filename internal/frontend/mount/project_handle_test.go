@@ -97,7 +97,6 @@ func TestAVendorsJobFollowsAFolderThatMovesInTheTop(t *testing.T) {
 
 // It takes a file on another shard than its folder, so there are many.
 func TestAVendorClosesASavedFileThatHasLeftItsProject(t *testing.T) {
-	knownbug.Open(t, "Q26", "the close gives EIO")
 	const files = 32
 	own, start := withACLs(t, true)
 	dir, credential := start().dir, t.TempDir()+"/reef.pem"
@@ -112,8 +111,9 @@ func TestAVendorClosesASavedFileThatHasLeftItsProject(t *testing.T) {
 		file, err := os.OpenFile(fmt.Sprint(vendor.dir, "/", i), os.O_RDWR, 0)
 		must(t, err)
 		must(t, errors.Join(errorOf(file.WriteString("oak")), errorOf(file.WriteString("elm")), file.Sync(), os.Remove(fmt.Sprint(dir, "/reef/", i))))
-		if errors.Is(file.Close(), unix.EIO) {
-			t.Fatal("the close gives EIO")
+		if i%4 == 0 { // That takes the vendor's lease on the size for good.
+			must(t, os.Truncate(fmt.Sprint(dir, "/", i, "/skin"), 9))
 		}
+		must(t, errors.Join(file.Sync(), file.Close()))
 	}
 }

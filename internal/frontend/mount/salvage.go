@@ -46,7 +46,7 @@ func (fs *fileSystem) checkKept(r *request, h *handle) error {
 	n := h.node
 	if !n.isSizeLeased() {
 		if err := fs.sizes.lease(r.Context(), n); errors.Is(err, unix.ESTALE) {
-			return unix.EIO
+			return h.CheckKeptOutOfReach(r.Context())
 		} else if err != nil {
 			return err
 		}
@@ -86,6 +86,8 @@ func (fs *fileSystem) checkKeptAtClose(r *request, h *handle, closer uint64) err
 		return nil
 	case h.node.isSizeLeased() || h.node.changers.mayInclude(closer) && r.Thread().MaySeeCloseFail():
 		return fs.checkKept(r, h)
+	case h.node.gone.Load() && r.Thread().MaySeeCloseFail():
+		return h.CheckKeptOutOfReach(r.Context())
 	case h.node.gone.Load():
 		return unix.EIO
 	}

@@ -99,6 +99,8 @@ type Member struct {
 	MayLeave bool
 	// OrWasIn, unless zero, is a project that the asker wants as the answer if the inode has left it.
 	OrWasIn ident.Project
+	// AtOnce asks the owner not to wait for an intent that may take the inode out of its project.
+	AtOnce bool
 }
 
 // Quota is a project's limit.

@@ -432,8 +432,8 @@ func (z *Holding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -451,6 +451,7 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "OrWasIn")
 		return
 	}
+	o = msgp.AppendBool(o, z.AtOnce)
 	return
 }
 
@@ -503,6 +504,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AtOnce, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtOnce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -517,7 +526,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.OrWasIn.Msgsize()
+	s = 1 + z.Ino.Msgsize() + z.Project.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.OrWasIn.Msgsize() + msgp.BoolSize
 	return
 }
 

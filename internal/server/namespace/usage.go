@@ -142,7 +142,7 @@ func (v View) describe(a *project.Account) error {
 // Membership fills in an inode's project. It fails with ESTALE if there is no such inode.
 func (v View) Membership(member *project.Member) error {
 	node, _, err := get[inode](v.Map, inodeKey(member.Ino))
-	if _, staked := node.stakeOf(node.Project); err == nil && (node.Project == 0 || staked && member.OrWasIn == 0) { // An intent may change that.
+	if _, staked := node.stakeOf(node.Project); err == nil && (node.Project == 0 || staked && !member.AtOnce) { // An intent may change that.
 		node, err = v.inode(fsop.AttrKey(member.Ino))
 	}
 	if member.Project = node.Project; node.hasLeft(member.OrWasIn) {

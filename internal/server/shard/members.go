@@ -26,15 +26,15 @@ type members struct {
 }
 
 // isIn is the node's wire.Membership.
-func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino, orWas bool) (bool, error) {
-	if in, err := m.wasIn(ctx, id, ino, orWas); !in || orWas || !RuleProjectsEnd.Kept() {
+func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino, leeway wire.Leeway) (bool, error) {
+	if in, err := m.wasIn(ctx, id, ino, leeway); !in || leeway == wire.OrWas || !RuleProjectsEnd.Kept() {
 		return in, err
 	}
 	ended, err := m.host.projectTerms.hasEnded(ctx, id)
 	return !ended && err == nil, err
 }
 
-func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino, orHasLeft bool) (bool, error) {
+func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino, leeway wire.Leeway) (bool, error) {
 	if m.note(ino, 0) == id {
 		return true, nil
 	}
@@ -42,8 +42,8 @@ func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino, or
 	if err := m.host.Router.Ready(ctx); err != nil || int(ino.Shard()) >= m.host.Router.Table().Shards() {
 		return false, err
 	}
-	asked := &project.Member{Ino: ino}
-	if orHasLeft {
+	asked := &project.Member{Ino: ino, AtOnce: leeway != wire.Strict}
+	if leeway == wire.OrWas {
 		asked.OrWasIn = id
 	}
 	member, err := ask(ctx, m.host, project.Of, ino.Shard(), asked)

@@ -50,11 +50,15 @@ func (w world) setQuota(path string, bytes, files int64) {
 	w.must(err)
 }
 
-func (w world) vendor(id ident.Project) *fsclient.Client {
+func (w world) vendor(id ident.Project, tweaks ...func(*fsclient.Options)) *fsclient.Client {
 	name := fmt.Sprint("vendor", id)
 	credential, err := w.Issue(creds.Identity{Name: name, Role: creds.Client, Project: id})
 	w.must(err)
-	c, err := fsclient.Dial(w.ctx, fsclient.Options{Addrs: w.Addrs(), Credential: credential, Network: w.Net.Host(name), Clock: w.Clock(name)})
+	options := fsclient.Options{Addrs: w.Addrs(), Credential: credential, Network: w.Net.Host(name), Clock: w.Clock(name)}
+	for _, tweak := range tweaks {
+		tweak(&options)
+	}
+	c, err := fsclient.Dial(w.ctx, options)
 	w.must(err)
 	w.Cleanup(c.Close)
 	return c

@@ -1,13 +1,17 @@
 package shard_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -98,6 +102,54 @@ func TestAVendorSavesAndUnlocksAFileThatHasLeft(t *testing.T) {
 		w.must(lease.Release(w.ctx))
 		w.must(file.TryLock(w.ctx, fsop.Lock{}))
 		w.must(c.Open(texture).TryLock(w.ctx, fsop.Lock{Type: fsop.Exclusive}))
+	})
+}
+
+// sizeHolder takes the lease on a file's size before it confirms a revocation, as a mount does for an open file.
+type sizeHolder struct {
+	w      world
+	client atomic.Pointer[fsclient.Client]
+}
+
+func (h *sizeHolder) Revoke(keys []fsop.Key) {
+	for _, key := range keys {
+		if key.Kind == fsop.KindAttr {
+			_, _, _ = h.client.Load().LeaseSize(h.w.ctx, key.Ino)
+		}
+	}
+}
+func (*sizeHolder) Extended(ident.Shard, clock.Instant) {}
+func (*sizeHolder) Ended(ident.Shard)                   {}
+
+func TestChangesOfASharedFilesNamesWaitForNoVendor(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 95, Shards: 4}, func(w world) {
+		c := w.client("artist")
+		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), ident.Root
+		name := ""
+		for show.Shard() == texture.Shard() {
+			name += "s"
+			show = w.create(c, ident.Root, name, syscall.S_IFDIR)
+		}
+		w.addName(c, texture, show, "a")
+		holder := &sizeHolder{w: w}
+		holder.client.Store(w.vendor(w.adopt(name).ID, func(o *fsclient.Options) { o.Observer = holder }))
+		for i, change := range []func() error{
+			func() error {
+				return c.Rename(w.ctx, root, fsop.Rename{Dir: show, Name: "a", NewDir: show, NewName: "b"})
+			},
+			func() error { return c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "b"}) },
+		} {
+			time.Sleep(10 * time.Second)
+			_, _, err := holder.client.Load().Stat(w.ctx, texture)
+			began := time.Now()
+			if w.must(cmp.Or(err, change())); time.Since(began) > time.Second {
+				w.Errorf("change %d takes %v", i, time.Since(began))
+			}
+		}
+		time.Sleep(time.Second)
+		if _, _, err := holder.client.Load().LeaseSize(w.ctx, texture); !errors.Is(err, syscall.ESTALE) {
+			w.Errorf("once the file has left, the lease on its size gives %v", err)
+		}
 	})
 }
 
