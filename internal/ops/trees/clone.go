@@ -31,13 +31,6 @@ type cloning struct {
 	ledger
 }
 
-type firstLink struct {
-	from   *fsop.Attr
-	made   chan struct{} // It is closed once the rest is set, or has failed to be.
-	ino    ident.Ino
-	copied state
-}
-
 func (c *cloning) catchesUp() bool { return c.snapshot == 0 && c.guarded }
 
 // namesSnapshots reports whether a path leads into the folder of snapshots. As in a mount, a real entry hides that.
@@ -108,7 +101,9 @@ func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name
 	if err = c.copy(ctx, source, dir, name); len(c.met) == 0 {
 		return cmp.Or(err, c.checkUnmoved(ctx, source, above))
 	} else if err == nil && c.catchesUp() {
-		err = c.catchUp(ctx)
+		if err = c.catchUp(ctx); err == nil {
+			err = c.updateLinks(ctx)
+		}
 	}
 	if err = cmp.Or(c.checkStayed(ctx, source), err, c.checkUnmoved(ctx, source, above)); err != nil {
 		return err
@@ -229,47 +224,6 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from original, dir i
 		err = nil // It has been purged, which the later check of its place will find.
 	}
 	return f.copied, err
-}
-
-var errLinkChanged = errors.New("it has several names, and both it and they have changed meanwhile, so nothing was cloned: try again, or clone from a snapshot")
-
-func (c *cloning) hasLinks(ino ident.Ino) bool {
-	_, has := c.links.Load(ino)
-	return has
-}
-
-func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, name string) (copied state, err error) {
-	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{from: &from.Attr, made: make(chan struct{})})
-	first := known.(*firstLink)
-	if !seen {
-		defer close(first.made)
-		first.ino, first.copied, err = c.copyFile(ctx, from, dir, name)
-		return first.copied, err
-	} else if <-first.made; first.ino == 0 {
-		_, copied, err = c.copyFile(ctx, from, dir, name)
-		return copied, err
-	}
-	outdated := false // The first copy may be older than this name.
-	if c.checksPlaces() && differsInBytesOrRights(*first.from, &from.Attr) && first.from.Version < from.Version {
-		if _, outdated, err = c.hasMoved(ctx, first.from); err != nil {
-			return 0, err
-		}
-	}
-	if !outdated {
-		if _, err = c.client.Link(ctx, c.user, fsop.Link{Dir: dir, Name: name, Ino: first.ino}); err == nil || !c.catchesUp() || unlessGone(err) != nil {
-			return first.copied, err
-		}
-	} else if kept, err := c.live.Stat(ctx, first.ino); unlessGone(err) != nil || err == nil && kept.Nlink > 0 {
-		return 0, cmp.Or(err, errLinkChanged)
-	}
-	c.links.CompareAndDelete(from.Ino, first) // The first copy has been dropped.
-	return c.copyOrLink(ctx, from, dir, name)
-}
-
-// differsInBytesOrRights leaves times and extended attributes out, since they are not worth splitting a hard link for.
-func differsInBytesOrRights(was fsop.Attr, now *fsop.Attr) bool {
-	was.Atime, was.Mtime = now.Atime, now.Mtime
-	return stateOf(&was) != stateOf(now)
 }
 
 func (c *cloning) copyFile(ctx context.Context, from original, dir ident.Ino, name string) (ident.Ino, state, error) {

@@ -2,12 +2,14 @@ package trees_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ops/trees"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // cloneAChangingLink changes a file, and gives it a name elsewhere, between the copies of its two names.
@@ -56,4 +58,65 @@ func TestACloneHasAHardLinkThatWasRenamedBehindItsWalk(t *testing.T) {
 			s.Error("the link is missing or split")
 		}
 	})
+}
+
+func TestANewLinkInACloneHasTheTagsAndTimesThatItHasHad(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, after func(studio) error
+		want          string
+	}{
+		"linked":  {after: func(s studio) error { return s.tree.Link("src/f", "src/late/final") }, want: "f g late/final"},
+		"renamed": {before: func(s studio) error { return s.tree.Rename("src/g", "src/late/final") }, want: "f late/final"},
+		"replaced": {
+			before: func(s studio) error {
+				return errors.Join(s.tree.Remove("src/g"), s.tree.WriteFile("src/g", nil, 0o644))
+			},
+			after: func(s studio) error { return s.tree.Link("src/f", "src/late/final") },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withShot(t, func(s studio) {
+				s.must(s.tree.MkdirAll("src/late", 0o755), s.tree.WriteFile("src/f", []byte("oak"), 0o444), s.tree.Link("src/f", "src/g"))
+				file := s.ino("/src/f")
+				tag := func(name, value string) error {
+					return s.inner.SetXattr(s.ctx, root, fsop.SetXattr{Ino: file, Xattr: fsop.Xattr{Name: name, Value: []byte(value)}, Remove: value == ""})
+				}
+				s.must(tag("user.status", "draft"), tag("user.todo", "grade"), s.tree.Chmod(".", 0o777))
+				defer trees.BeforeCopying(func(path string) {
+					if !strings.HasSuffix(path, "/late") {
+						return
+					}
+					time.Sleep(5 * time.Second)
+					finish := func(s studio) error {
+						return errors.Join(tag("user.status", "final"), tag("user.todo", ""), s.tree.Chtimes("src/f", time.Unix(1, 0), time.Unix(1, 0)))
+					}
+					for _, step := range []func(studio) error{test.before, finish, test.after} {
+						if step == nil {
+							continue
+						} else if err := step(s); err != nil {
+							s.Error(err)
+						}
+					}
+				})()
+				err := s.job(artist).Clone(s.ctx, "/src", "/copy")
+				if test.want == "" {
+					if err == nil || !strings.Contains(err.Error(), "it has several names") {
+						s.Errorf("the clone gives %v", err)
+					}
+					return
+				}
+				s.must(err)
+				for path := range strings.FieldsSeq(test.want) {
+					copied, _, err := s.inner.Stat(s.ctx, s.ino("/copy/"+path))
+					s.must(err)
+					tags, err := s.inner.Xattrs(s.ctx, copied.Ino)
+					s.must(err)
+					got := fmt.Sprintf("%d %o %d %s", copied.Nlink, copied.Mode&0o777, copied.Mtime/1e9, tags)
+					if want := fmt.Sprint(len(strings.Fields(test.want)), " 444 1 [{user.status final}]"); got != want {
+						s.Errorf("%s has %s, and not %s", path, got, want)
+					}
+				}
+			})
+		})
+	}
 }
