@@ -214,7 +214,11 @@ func (j *Job) remove(ctx context.Context, f *folder, old *node) (gone bool) {
 
 // empty deletes what is selected in a folder of the target, and reports whether nothing has had to stay but what is excluded.
 func (j *Job) empty(ctx context.Context, dir *node, only *Selection, late *latecomers) bool {
-	entries, err := j.target.list(ctx, dir)
+	var entries []*node
+	err := j.checkNoVolume(ctx, dir)
+	if err == nil {
+		entries, err = j.target.list(ctx, dir)
+	}
 	if err == nil {
 		err = j.target.describe(ctx, dir)
 	}

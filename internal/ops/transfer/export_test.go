@@ -107,3 +107,10 @@ func (j *Job) CopyLocally(ctx context.Context, from, to string) error {
 	}
 	return j.exportTo(ctx, fromTop, target, toTop)
 }
+
+// UseFstab has imports read another table, until undo is called.
+func UseFstab(path string) (undo func()) {
+	usual := fstabPath
+	fstabPath = path
+	return func() { fstabPath = usual }
+}

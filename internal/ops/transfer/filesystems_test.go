@@ -389,39 +389,3 @@ func TestAMissingBindMountIsNoticedToo(t *testing.T) {
 		s.wantChanges(s.in(transfer.Options{Delete: true}, "show"))
 	})
 }
-
-func TestAMissingMountThatNoImportHasSeenKeepsItsCopy(t *testing.T) {
-	knownbug.Open(t, "I35", "the volume's copy is gone")
-	withStudio(t, withACLs, func(s studio) {
-		s.sh("mkdir show; touch show/frame")
-		s.in(plain)
-		s.sh("mv show ../volume; mkdir show")
-		s.whileVolumeIsMounted(func() {})
-		s.wantVolumeKept()
-	})
-}
-
-func TestAStrayFileDoesNotPassForAMissingMount(t *testing.T) {
-	knownbug.Open(t, "I35", "the volume's copy is gone")
-	withStudio(t, withACLs, func(s studio) {
-		s.sh("mkdir show ../volume; touch show/stray ../volume/frame")
-		s.whileVolumeIsMounted(func() { s.in(plain) })
-		s.wantVolumeKept()
-	})
-}
-
-func (s studio) whileVolumeIsMounted(do func()) {
-	if err := unix.Mount(s.local("volume"), s.local("old/show"), "", unix.MS_BIND, ""); err != nil {
-		s.Skip("it needs the right to mount:", err)
-	}
-	defer func() { s.must(unix.Unmount(s.local("old/show"), unix.MNT_DETACH)) }()
-	do()
-}
-
-func (s studio) wantVolumeKept() {
-	s.stat("show/frame")
-	s.must(newOutcome(transfer.Options{Delete: true}).Import(s.ctx, s.mover, s.user, s.local("old"), "/show"))
-	if _, err := s.worker.Lstat("show/show/frame"); err != nil {
-		s.Errorf("the volume's copy is gone: %v", err)
-	}
-}

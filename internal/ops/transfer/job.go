@@ -55,6 +55,8 @@ type Options struct {
 	Only *Selection
 	// Exclude has patterns, as the shell has them, of the names that are neither copied nor deleted.
 	Exclude []string
+	// FormerMounts has the paths of folders that an import is not to take for missing mounts.
+	FormerMounts []string
 	// These may be called concurrently. Their paths start at the two tops.
 	Changed func(Action, string)
 	Failed  func(path string, err error)
@@ -108,6 +110,8 @@ type Job struct {
 	// sourceRoots has the source's top, and the selected mounts below it. targetMounts has the paths of those below the target's.
 	sourceRoots  []*node
 	targetMounts []string
+	// missingMounts has the paths in an import's source that fstab wants mounted, and that are not.
+	missingMounts []string
 
 	files          chan func()
 	folders, bytes *semaphore.Weighted
@@ -154,6 +158,7 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 		j.crew = crewOf(above)
 	}
 	j.source, j.target, j.user, j.keepsACLs = source, target, target.user, client.Policy().ACLs
+	j.missingMounts = missingMounts(source)
 	return j.run(ctx, from, to)
 }
 

@@ -154,6 +154,7 @@ func (n *node) stat(dir int, name string) error {
 		Ino: ident.Ino(s.Ino), Mode: uint32(s.Mode), Nlink: s.Nlink, UID: s.Uid, GID: s.Gid,
 		Atime: timeOf(s.Atime), Mtime: timeOf(s.Mtime), Ctime: timeOf(s.Ctime),
 	}
+	n.isMountRoot = s.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 	// No program chooses a change time, so a round one shows the file system's step.
 	n.timeStep = timeSteps[slices.IndexFunc(timeSteps[:], func(step fsop.Time) bool { return n.Ctime%step == 0 && n.Mtime%step == 0 })]
 	switch n.Type() {

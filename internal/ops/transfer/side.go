@@ -71,6 +71,10 @@ type node struct {
 	timeStep fsop.Time
 	// unsettled is set by open if a program has the file open for writing. Stores to a mapping may then move no time.
 	unsettled bool
+	// isMountRoot is set for a local folder that is described, if a mount begins there.
+	isMountRoot bool
+	// mark is the fingerprint that the copy of a folder is to get with its attributes, or zero.
+	mark uint64
 }
 
 // fileID tells inodes apart within one side.
@@ -119,9 +123,11 @@ func (n *node) hasTimeOf(other *node) bool {
 }
 
 // fingerprint tells a file from others, and from itself after any change. No program can put a change time back. The device is
-// left out, since each machine numbers those itself. It is zero for a node that has no bytes, or is unsettled.
+// left out, since each machine numbers those itself. It is zero for a file that has no bytes, or is unsettled.
 func (n *node) fingerprint() uint64 {
-	if !n.hasBytes() || n.unsettled {
+	if n.IsDir() {
+		return n.mark
+	} else if !n.hasBytes() || n.unsettled {
 		return 0
 	}
 	return max(hashWords(uint64(n.Ino), uint64(n.Ctime)), 1)

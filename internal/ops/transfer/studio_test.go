@@ -65,8 +65,14 @@ func localStudio(t *testing.T) studio {
 }
 
 func withStudio(t *testing.T, policy config.PolicyChange, script func(studio)) {
+	withStudioAt(t, time.Time{}, policy, script)
+}
+
+// withStudioAt starts the cluster's clock at a time, if that is after the year 2000. The local folders have the real one.
+func withStudioAt(t *testing.T, start time.Time, policy config.PolicyChange, script func(studio)) {
 	needRootAndRsync(t)
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(start))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		s := studio{T: t, ctx: ctx, dir: t.TempDir()}

@@ -1,51 +1,191 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// A folder whose mount is missing looks like one that has been emptied, so its copy remembers that it had one.
+// A folder whose mount is missing looks like one that has lost its files, so an import gives each folder's copy a fingerprint that
+// says what it was made from. That of a mount is odd, and has the number of its root. Another tool's copy has none.
+const (
+	plainMark = 2
+	// strangerMark is for a copy that had no fingerprint, and whose entries seemed to come from another folder.
+	strangerMark = 4
+)
 
-// mountMark is the fingerprint of a folder that has been imported from a mount point.
-const mountMark = 1
+func mountMark(root *node) uint64 { return uint64(root.Ino)<<1 | 1 }
 
-var errUnmounted = errors.New("it is empty, and was a mount when it was imported: mount it again, exclude it, or remove its copy yourself")
+func (n *node) hasMountMark() bool { return n.Original&1 != 0 }
+
+// fstabPath is a variable for tests.
+var fstabPath = "/etc/fstab"
+
+// missingMounts returns the paths below a local top that fstab wants mounted and that are not. One above the top counts as the top.
+func missingMounts(source *local) []string {
+	table, err1 := os.ReadFile(fstabPath)
+	top, err2 := os.Readlink(pathOf(source.top))
+	mounts, err3 := mountinfo.GetMounts(nil)
+	if cmp.Or(err1, err2, err3) != nil { // Many machines have no fstab, and checkNesting reports the others.
+		return nil
+	}
+	var missing []string
+	for line := range strings.Lines(string(table)) {
+		fields := strings.Fields(line)
+		if len(fields) < 3 || fields[0][0] == '#' || len(fields) > 3 && slices.Contains(strings.Split(fields[3], ","), "noauto") {
+			continue
+		}
+		point := filepath.Clean(strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`).Replace(fields[1]))
+		if point == "/" || slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == point }) {
+			continue
+		}
+		if inside, _ := filepath.Rel(top, point); filepath.IsLocal(inside) {
+			missing = append(missing, inside)
+		} else if strings.HasPrefix(top, point+"/") {
+			missing = append(missing, ".")
+		}
+	}
+	return missing
+}
+
+// whyMount returns why a folder's original, which is no mount now, should be one. It is empty if nothing says so.
+func (j *Job) whyMount(copied *node) string {
+	switch {
+	case j.isFormerMount(copied):
+		return ""
+	case copied.hasMountMark():
+		return "it was a mount when it was imported"
+	case len(j.missingMounts) > 0 && slices.Contains(j.missingMounts, copied.path()):
+		return "it needs a mount that " + fstabPath + " lists"
+	}
+	return ""
+}
+
+func (j *Job) isFormerMount(dir *node) bool {
+	return slices.ContainsFunc(j.FormerMounts, func(given string) bool { return filepath.Clean(given) == dir.path() })
+}
+
+func errUnmounted(copied *node, why, lack string) error {
+	return fmt.Errorf("%s, and %s, so its copy stays as it is. Mount it, or exclude it. If no mount is missing, add --former-mount %q", why, lack, copied.path())
+}
 
 // checkStillMounted comes before any change of a folder's copy, whose rights would become those of the bare folder.
 func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
-	if f.parent == nil {
-		return nil
-	} else if j.isMount(f) {
-		j.markMount(ctx, f)
-		return nil
-	} else if f.to.Original != mountMark {
+	if _, imports := j.bare.target.(*cluster); !imports {
 		return nil
 	}
-	if originals, err := j.source.list(ctx, f.from); err != nil || slices.ContainsFunc(originals, j.isContent) {
-		return nil //nolint:nilerr // A list needs no right to read the folder, and a whole walk has reported it.
+	why, had := j.whyMount(f.to), f.to.Original
+	switch {
+	case j.isMount(f):
+		j.markFolder(ctx, f, mountMark(f.from))
+		return nil
+	case j.isFormerMount(f.to):
+		j.markFolder(ctx, f, plainMark)
+		return nil
+	case had == mountMark(f.from): // It is the volume, which another machine or a snapshot need not show as a mount.
+		return nil
+	case why == "" && had != strangerMark && (had != 0 || !j.isStranger(ctx, f)):
+		f.from.mark = plainMark // It goes with the folder's attributes, and so costs no change.
+		return nil
+	case why == "" && !j.Delete:
+		j.markFolder(ctx, f, strangerMark)
+		return nil
+	case f.parent == nil && !j.Delete: // Several sources may go into one target.
+		return nil
 	}
-	copies, err := j.target.list(ctx, f.to)
+	lacked, compared, err := j.findLacked(ctx, new(*f.from), new(*f.to))
+	if why = cmp.Or(why, "it may be a bare mount point, as its copy was made from another folder"); err != nil {
+		return errUnmounted(f.to, why, fmt.Sprintf("cannot be compared with its copy (%v)", err))
+	} else if lacked != nil {
+		return errUnmounted(f.to, why, fmt.Sprintf("lacks %q", lacked.path()))
+	} else if compared {
+		j.markFolder(ctx, f, plainMark)
+	}
+	return nil
+}
+
+// checkNoVolume comes before a folder of the target is emptied, since a mount point may go with its mount.
+func (j *Job) checkNoVolume(ctx context.Context, dir *node) error {
+	if _, imports := j.bare.target.(*cluster); !imports {
+		return nil
+	} else if err := j.target.describe(ctx, dir); err != nil {
+		return err
+	}
+	why := j.whyMount(dir)
+	if why == "" {
+		return nil
+	}
+	copies, err := j.target.list(ctx, dir)
 	if slices.ContainsFunc(copies, j.isContent) {
-		return errUnmounted
+		return errUnmounted(dir, why, "is gone")
 	}
 	return err
 }
 
-// isMount goes by the device too, since the walk itself may have set off an automount.
-func (j *Job) isMount(f *folder) bool {
-	return f.from.device != f.parent.from.device ||
-		slices.ContainsFunc(j.sourceRoots, func(root *node) bool { return root.id() == f.from.id() && root.path() == f.from.path() })
+// isStranger reports whether a folder has none of its copy's names, though it has not changed since the copy last did. A removal
+// would have moved its change time, whereas nothing moves that of a folder which a mount covers.
+func (j *Job) isStranger(ctx context.Context, f *folder) bool {
+	if f.made || f.from.Mtime == f.to.Mtime || f.from.Ctime > f.to.Ctime {
+		return false
+	}
+	originals, err := j.source.list(ctx, new(*f.from))
+	if errors.Is(err, unix.EACCES) { // A list needs no right to read the folder.
+		return false
+	}
+	copies, unlisted := j.target.list(ctx, new(*f.to))
+	has := nameSet(originals)
+	copies = slices.DeleteFunc(copies, func(n *node) bool { return !j.isContent(n) })
+	return (unlisted != nil || len(copies) > 0) && !slices.ContainsFunc(copies, func(n *node) bool { return has[n.name] != nil })
 }
 
-// markMount passes over a failure, since a user may import into a folder of another's.
-func (j *Job) markMount(ctx context.Context, f *folder) {
-	if c, imports := j.target.(*cluster); imports && f.counts && f.to.Original != mountMark && level.Fingerprints.Open(c.client.Level()) {
-		if _, err := c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: f.to.Ino, Mtime: &f.to.Mtime, Original: mountMark}); err == nil {
+func nameSet(nodes []*node) map[string]*node {
+	set := make(map[string]*node, len(nodes))
+	for _, n := range nodes {
+		set[n.name] = n
+	}
+	return set
+}
+
+// findLacked returns something below a copy that its original lacks, or nil, and whether the copy has any contents.
+func (j *Job) findLacked(ctx context.Context, from, to *node) (lacked *node, compared bool, _ error) {
+	copies, err := j.target.list(ctx, to)
+	if copies = slices.DeleteFunc(copies, func(n *node) bool { return !j.isContent(n) }); err != nil || len(copies) == 0 {
+		return nil, false, err
+	}
+	originals, err := j.source.list(ctx, from)
+	has := nameSet(originals)
+	for _, old := range copies {
+		switch original := has[old.name]; {
+		case err != nil || lacked != nil:
+		case original == nil || old.IsDir() != original.IsDir():
+			lacked = old
+		case old.IsDir():
+			lacked, _, err = j.findLacked(ctx, original, old)
+		}
+	}
+	return lacked, true, err
+}
+
+// isMount goes by the device too, which tells a subvolume from the folder above it.
+func (j *Job) isMount(f *folder) bool {
+	return f.from.isMountRoot || f.parent != nil && f.from.device != f.parent.from.device
+}
+
+// markFolder passes over a failure, since a user may import into a folder of another's.
+func (j *Job) markFolder(ctx context.Context, f *folder, mark uint64) {
+	if c := j.bare.target.(*cluster); !j.DryRun && f.to.Original != mark && level.Fingerprints.Open(c.client.Level()) {
+		if _, err := c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: f.to.Ino, Mtime: &f.to.Mtime, Original: mark}); err == nil {
 			f.changed.Store(true)
 		}
 	}
