@@ -25,7 +25,7 @@ func (j *Job) consider(ctx context.Context, e *entry) (due bool) {
 		j.addLink(ctx, e)
 		return false
 	}
-	return !e.seemsCopied() || !e.old.hasAttrsOf(e.want) || j.doubts(e)
+	return !j.postpone(e) && (!e.seemsCopied() || !e.old.hasAttrsOf(e.want) || j.doubts(e))
 }
 
 // Both sides are told of a run of small files ahead of their reads. All runs together must fit in the nodes' caches.
@@ -191,6 +191,7 @@ func (j *Job) replace(ctx context.Context, e *entry, action Action) (err error) 
 // makeWay comes before a file is given a name. It removes an empty folder that has that.
 func (j *Job) makeWay(ctx context.Context, e *entry) error {
 	if e.folder.changed.Store(true); e.old == nil || !e.old.IsDir() {
+		j.noteReplaced(e.old)
 		return nil
 	}
 	if !j.Only.of(e.from).isWhole() {

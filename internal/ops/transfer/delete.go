@@ -91,12 +91,16 @@ func (j *Job) doom(f *folder, present, absent []*entry) (free []*entry) {
 
 // startDeletions follows a walk, and reports whether that has left any.
 func (j *Job) startDeletions(ctx context.Context) bool {
-	waiting := j.deletions.waiting
-	if j.deletions.waiting = nil; len(waiting) == 0 || ctx.Err() != nil {
+	waiting, replacing := j.deletions.waiting, j.replacements.waiting
+	if j.deletions.waiting, j.replacements.waiting = nil, nil; len(waiting)+len(replacing) == 0 || ctx.Err() != nil {
 		return false
 	}
 	if !j.DryRun && j.Shares > 1 {
 		j.copyMoved(ctx, waiting)
+		j.replaceWaiting(ctx, replacing)
+	}
+	if len(waiting) == 0 {
+		return false
 	}
 	if !j.DryRun && !waiting[0].folder.everyShare {
 		j.finishLinks(ctx, false)

@@ -117,6 +117,7 @@ type Job struct {
 	folders, bytes *semaphore.Weighted
 	links          links
 	deletions      deletions
+	replacements   replacements
 	listings       listings
 	untended       untended
 }
@@ -234,6 +235,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 	}
 	j.files, j.folders, j.bytes = make(chan func()), semaphore.NewWeighted(foldersAtOnce), semaphore.NewWeighted(bytesAtOnce)
 	j.links.waiting, j.deletions.blocked, j.deletions.sought = map[linkedFile]names{}, map[string]bool{}, map[string]bool{}
+	j.replacements.unsought, j.replacements.sought = map[look]bool{}, map[look]bool{}
 	var workers sync.WaitGroup
 	for range filesAtOnce {
 		workers.Go(func() {
@@ -244,6 +246,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 	}
 	j.walk(ctx, &folder{from: from, to: to, only: j.Only})
 	j.finishLinks(ctx, true)
+	j.copyMoved(ctx, nil)
 	close(j.files)
 	workers.Wait()
 	return context.Cause(ctx)

@@ -64,6 +64,8 @@ type run struct {
 	list     []string // It is nil for the whole tree.
 	excluded string   // It is a name.
 	deletes  bool
+	// alone is set for one share of several, which need not leave the trees the same.
+	alone bool
 	// succeeded is set if every share has run, and none has failed.
 	succeeded bool
 	// The source was as early has it when the run began, and as source has it at the end.
@@ -81,7 +83,7 @@ func (r *run) selects(file string) bool {
 // judge returns how the run has broken the first three rules.
 func (r *run) judge() (wrongs []string) {
 	wrong := func(format string, args ...any) { wrongs = append(wrongs, fmt.Sprintf(format, args...)) }
-	if r.succeeded && maps.Equal(r.early, r.source) {
+	if r.succeeded && !r.alone && maps.Equal(r.early, r.source) {
 		r.judgeSameness(wrong)
 	}
 	r.judgeLosses(wrong)
@@ -133,7 +135,7 @@ func (r *run) judgeLosses(wrong func(string, ...any)) {
 			wrong("lost: %s, which was not to be deleted", file)
 		case !stays && inSource && original == r.early[file] && original.mode.IsDir() == old.mode.IsDir():
 			wrong("lost: %s, which the source has", file)
-		case !stays && old.mode.IsRegular() && r.early[file].content == old.content && r.early[file].mtime == old.mtime &&
+		case (!stays || r.alone) && old.mode.IsRegular() && r.early[file].content == old.content && r.early[file].mtime == old.mtime &&
 			r.succeeded && holds(r.source, old.content) && !holds(r.after, old.content):
 			wrong("lost: %s, which has only moved", file)
 		case stays && !r.selects(file) && (old.mode.IsDir() != now.mode.IsDir() || !old.mode.IsDir() && now != old && !r.isLinkedToSelected(file)):

@@ -2,47 +2,128 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 )
+
+// A file may have moved into a folder of another share, which may have run already or may never run. So a share that deletes or
+// replaces its old copy also makes the new one.
+
+// replacements has the copies that a share replaces.
+type replacements struct {
+	mu sync.Mutex
+	// waiting is for the end of the walk. Each holds its folder unfinished.
+	waiting []*entry
+	// unsought has the looks of those whose originals have yet to be searched for, and sought those of the others.
+	unsought, sought map[look]bool
+	searches         int
+}
+
+// plainSearches follow a chain of renames one step each. A later search copies all that the other shares would replace.
+const plainSearches = 2
+
+// noteReplaced comes before a copy gives way to another.
+func (j *Job) noteReplaced(old *node) (noted bool) {
+	if j.Shares <= 1 || j.DryRun || old == nil || old.IsDir() || old.Size == 0 {
+		return false
+	}
+	r := &j.replacements
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l := (look{old.Size, old.Mtime}); !r.sought[l] {
+		r.unsought[l] = true
+	}
+	return true
+}
+
+// postpone reports whether an entry is to replace its old copy only after the search, which a kill then cannot prevent.
+func (j *Job) postpone(e *entry) bool {
+	if e.folder.everyShare || e.old == nil || e.old.looksLike(e.from) || !j.noteReplaced(e.old) {
+		return false
+	}
+	e.folder.unfinished.Add(1)
+	j.replacements.mu.Lock()
+	defer j.replacements.mu.Unlock()
+	j.replacements.waiting = append(j.replacements.waiting, e)
+	return true
+}
+
+// replaceWaiting follows copyMoved. It spares the old copy of a file that has not got its new one.
+func (j *Job) replaceWaiting(ctx context.Context, waiting []*entry) {
+	uncopied := map[look]bool{}
+	for _, n := range j.deletions.uncopied {
+		for _, l := range looksOf(n) {
+			uncopied[l] = true
+		}
+	}
+	due := map[*folder][]*entry{}
+	for _, e := range waiting {
+		if uncopied[look{e.old.Size, e.old.Mtime}] {
+			j.failToCopy(ctx, e.from, errors.New("its old copy is not replaced, since that may be of a file which has moved to where it has no copy yet"))
+		} else {
+			due[e.folder] = append(due[e.folder], e)
+		}
+	}
+	for f, entries := range due {
+		j.descend(f.walk, func() { j.startCopies(ctx, f, entries) })
+	}
+	if len(waiting) > 0 {
+		waiting[0].folder.walk.Wait()
+	}
+	together(waiting, func(e *entry) { j.release(ctx, e.folder) })
+}
 
 // moveSearch finds where the originals of some doomed files have gone.
 type moveSearch struct {
 	job *Job
 	// doomed has their looks.
 	doomed map[look]bool
-	tasks  sync.WaitGroup
+	// wide also finds every file that another share would put in the place of a copy.
+	wide  bool
+	tasks sync.WaitGroup
 
 	mu    sync.Mutex
 	found []*node
 }
 
-// copyMoved comes before a share deletes. A file may have moved into a folder of another share, which may have run already or may
-// never run, so this share copies it there.
+// copyMoved copies what may be the originals of some deletions and of the replacements so far. That may replace further copies.
 func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
-	s := &moveSearch{job: j, doomed: map[look]bool{}}
-	for _, d := range waiting {
-		for _, e := range d.doomed {
-			if path := e.old.path(); !j.deletions.sought[path] {
-				j.deletions.sought[path] = true
-				j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
+	r := &j.replacements
+	for ; ctx.Err() == nil && (len(waiting) > 0 || len(r.unsought) > 0); waiting = nil {
+		s := &moveSearch{job: j, doomed: r.unsought, wide: r.searches == plainSearches}
+		r.unsought = map[look]bool{}
+		for _, d := range waiting {
+			for _, e := range d.doomed {
+				if path := e.old.path(); !j.deletions.sought[path] {
+					j.deletions.sought[path] = true
+					j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
+				}
 			}
 		}
+		if s.tasks.Wait(); len(s.doomed) > 0 {
+			r.searches++
+			maps.Copy(r.sought, s.doomed)
+			s.search(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: j.Only})
+			s.tasks.Wait()
+			j.copyFound(ctx, s.found)
+		}
 	}
-	if s.tasks.Wait(); len(s.doomed) > 0 {
-		s.search(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: j.Only})
-	}
-	if s.tasks.Wait(); len(s.found) == 0 {
+}
+
+func (j *Job) copyFound(ctx context.Context, found []*node) {
+	if len(found) == 0 {
 		return
 	}
 	moved := new(Selection)
-	for _, n := range s.found {
+	for _, n := range found {
 		moved.add(n.path())
 	}
 	j.walk(ctx, &folder{from: new(*j.tops.from), to: j.targetTop(), only: moved, everyShare: true})
 	j.finishLinks(ctx, false)
-	for _, n := range s.found {
+	for _, n := range found {
 		if old := j.findCopy(ctx, n); old == nil || !old.looksLike(n) {
 			j.deletions.noteUncopied(n)
 		}
@@ -93,10 +174,14 @@ func (s *moveSearch) search(ctx context.Context, f *folder) {
 		}
 		if e.from.IsDir() {
 			j.descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: e.old, only: e.only()}) })
-		} else if mayLackCopy && e.only().isWhole() && slices.ContainsFunc(looksOf(e.from), func(l look) bool { return s.doomed[l] }) {
+		} else if mayLackCopy && e.only().isWhole() && s.wants(e) {
 			s.noteUnlessCopied(ctx, e)
 		}
 	})
+}
+
+func (s *moveSearch) wants(e *entry) bool {
+	return s.wide && e.old != nil && !e.old.IsDir() || slices.ContainsFunc(looksOf(e.from), func(l look) bool { return s.doomed[l] })
 }
 
 func (s *moveSearch) noteUnlessCopied(ctx context.Context, e *entry) {

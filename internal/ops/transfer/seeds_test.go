@@ -146,22 +146,56 @@ func playSeed(s studio, seed uint64) {
 	}
 	p.runOnce(false)
 	p.publishBeforeShares()
+	if !p.exports {
+		p.loseMount()
+	}
 }
 
-// publishBeforeShares renames files over others, and has the model judge the losses of each share by itself.
-// A later share would make up for them. No name is used twice, since replacing a copy is no deletion.
-func (p *play) publishBeforeShares() {
-	r := &run{deletes: true, succeeded: true, early: p.source.picture(), after: p.target.picture()}
-	files := slices.DeleteFunc(slices.Sorted(maps.Keys(r.early)), func(file string) bool { return !isFile(r.early[file]) })
-	p.random.Shuffle(len(files), func(i, k int) { files[i], files[k] = files[k], files[i] })
-	for ; len(files) > 1; files = files[2:] {
-		p.must(p.source.Rename(p.source.at(files[0]), p.source.at(files[1])))
-	}
-	if r.source = p.source.picture(); maps.Equal(r.early, r.source) {
+// loseMount makes a folder a volume for one import. The next finds the bare folder, which may have strays or be gone.
+func (p *play) loseMount() {
+	point := p.pickPath(p.source.picture(), isFolder)
+	if point == "." {
 		return
 	}
+	bare := p.local(p.source.at(point))
+	p.must(os.Rename(bare, p.local("volume")), os.Mkdir(bare, 0o755), os.WriteFile(p.local("volume/on the volume"), nil, 0o644))
+	if syscall.Mount(p.local("volume"), bare, "", syscall.MS_BIND, "") != nil {
+		return
+	}
+	p.in(deleting)
+	p.must(syscall.Unmount(bare, syscall.MNT_DETACH))
+	before := p.target.picture()
+	if p.change(tree{p.source.editor, p.source.at(point)}, p.random.IntN(6)); p.oneIn(3) {
+		p.must(os.RemoveAll(bare))
+	}
+	p.must(os.WriteFile(p.local("old/not empty"), nil, 0o644))
+	p.in(deleting, point)
+	after := p.target.picture()
+	for file, old := range before {
+		if isWithin(file, point) && after[file] != old {
+			p.Errorf("without the mount on %s, %s has become %v, and was %v", point, file, after[file], old)
+		}
+	}
+	p.in(transfer.Options{Delete: true, FormerMounts: []string{point}})
+	r := run{deletes: true, succeeded: true, early: p.source.picture(), source: p.source.picture(), before: after, after: p.target.picture()}
+	if wrongs := r.judge(); len(wrongs) > 0 {
+		p.Errorf("once %s is called a former mount: %q", point, wrongs)
+	}
+}
+
+// publishBeforeShares renames files over others, or to names that others have just left, and has the model judge the losses of each
+// share by itself. A later share would make up for them.
+func (p *play) publishBeforeShares() {
+	r := &run{deletes: !p.oneIn(4), succeeded: true, alone: true, early: p.source.picture(), after: p.target.picture()}
+	files := slices.DeleteFunc(slices.Sorted(maps.Keys(r.early)), func(file string) bool { return !isFile(r.early[file]) })
+	p.random.Shuffle(len(files), func(i, k int) { files[i], files[k] = files[k], files[i] })
+	for len(files) > 1 {
+		p.must(p.source.Rename(p.source.at(files[1]), p.source.at(files[0])))
+		files = files[1+p.random.IntN(2):]
+	}
+	r.source = p.source.picture()
 	for _, share := range p.random.Perm(3) {
-		o := newOutcome(transfer.Options{Delete: true, Share: share, Shares: 3})
+		o := newOutcome(transfer.Options{Delete: r.deletes, Share: share, Shares: 3})
 		p.wantFailures(o, p.start(p.ctx, o), nil)
 		r.before, r.after = r.after, p.target.picture()
 		if wrongs := r.judge(); len(wrongs) > 0 {

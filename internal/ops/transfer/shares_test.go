@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"syscall"
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestEveryShareReportsAnEntryOfUnknownType(t *testing.T) {
@@ -159,7 +159,6 @@ func TestAShareDeletesBesideAFileWhoseAttributesItCannotRead(t *testing.T) {
 }
 
 func TestAShareKeepsACopyOfAReplacedFileThatHasMoved(t *testing.T) {
-	knownbug.Open(t, "I34", "has replaced the only copies")
 	s := localStudio(t)
 	inEach := func(script string) { s.sh("for i in 1 2 3 4 5 6 7 8 9; do mkdir -p $i; (cd $i; " + script + "); done") }
 	inEach("mkdir work pub old; echo v1 $i > pub/final; touch -d @${i}50 pub/final; echo v2 $i > work/v2; touch -d @${i}00 work/v2")
@@ -168,5 +167,43 @@ func TestAShareKeepsACopyOfAReplacedFileThatHasMoved(t *testing.T) {
 	s.copyLocally(transfer.Options{Delete: true, Shares: 3})
 	if lost := s.sh(`grep -rh v1 . | while read line; do grep -rq "$line" ../out || echo $line; done`); lost != "" {
 		t.Errorf("the share has replaced the only copies of %q", lost)
+	}
+}
+
+func TestAShareFollowsAChainOfRenames(t *testing.T) {
+	for _, last := range []string{"echo new > 1/take", "mkdir 1/take", "echo new > 1/take; ln 1/take 1/link"} {
+		for share := range 2 {
+			s := localStudio(t)
+			s.sh("for i in $(seq 16); do mkdir $i; echo take $i > $i/take; touch -d @${i}00 $i/take; done; mkdir 17")
+			s.copyLocally(plain)
+			s.sh("for i in $(seq 16 -1 1); do mv $i/take $((i+1)); done; " + last)
+			s.copyLocally(transfer.Options{Share: share, Shares: 2})
+			if lost := s.sh(`grep -rh take . | while read line; do grep -rqx "$line" ../out || echo $line; done`); lost != "" {
+				t.Errorf("after %q, share %d has replaced the only copies of %q", last, share, lost)
+			}
+		}
+	}
+}
+
+func TestAShareThatFailsOrIsKilledKeepsTheCopyOfAReplacedFile(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		s := localStudio(t)
+		s.sh("for i in $(seq 9); do mkdir -p $i/pub $i/old; echo v1 $i > $i/pub/final; touch -d @${i}50 $i/pub/final; done")
+		s.copyLocally(plain)
+		s.sh("for i in $(seq 9); do mv $i/pub/final $i/old/v1; echo v2 > $i/pub/final; done")
+		ctx, kill := context.WithCancel(s.ctx)
+		o := newOutcome(transfer.Options{Shares: 3})
+		o.GiveSource(transfer.Quirks{Before: func(call, path string) error {
+			if call != "open" || !strings.HasSuffix(path, "v1") {
+				return nil
+			} else if killed {
+				kill()
+			}
+			return syscall.EIO
+		}})
+		err := o.CopyLocally(ctx, s.local("old"), s.local("out"))
+		if kill(); err == nil && len(o.failed) == 0 || s.sh("grep -r v1 ../out | wc -l") != "9\n" {
+			t.Errorf("the share ends with %v, the failures %q and the changes %q", err, o.failed, o.changed)
+		}
 	}
 }

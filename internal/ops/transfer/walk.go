@@ -155,7 +155,9 @@ func (j *Job) makeFolder(ctx context.Context, f *folder, entries int) error {
 		if e.old != nil {
 			if !j.Only.of(f.from).isWhole() {
 				return errFileInTheWay
-			} else if err := j.target.remove(ctx, e.old); err != nil {
+			}
+			j.noteReplaced(e.old)
+			if err := j.target.remove(ctx, e.old); err != nil {
 				return err
 			}
 		}
