@@ -4,16 +4,18 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
@@ -82,6 +84,19 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 		}
 	}
 
+	// A refusal leaves no folder behind, and the way to the source stays.
+	elsewhere := t.TempDir()
+	must(t, errors.Join(os.WriteFile(elsewhere+"/plate", nil, 0o644), os.MkdirAll(whole+"/r/sub", 0o755), os.Mkdir(whole+"/r/disk", 0o755),
+		os.Symlink("sub/next", whole+"/r/link"), os.Symlink("../disk", whole+"/r/sub/next"), syscall.Mount(elsewhere, whole+"/r/disk", "", syscall.MS_BIND, "")))
+	defer syscall.Unmount(whole+"/r/disk", syscall.MNT_DETACH) //nolint:errcheck // A failed test has lost it.
+	for _, args := range [][]string{{"import", reef, "/shows/reef/new/er"}, {"export", "/shows/reef", reef + "/new/er"}, {"import", whole + "/r/link", "/r", "--delete"}} {
+		out, err := shoal(args...)
+		_, left := os.Stat(reef + "/new")
+		if _, lost := os.Stat(whole + "/r/link/plate"); err == nil || left == nil || lost != nil {
+			t.Errorf("%v ends with %v, its target gives %v and the source %v: %s", args, err, left, lost, out)
+		}
+	}
+
 	// These leave their sources alone.
 	for _, args := range [][]string{
 		{"import", reef, "/shows/reef/kept", "--exclude", "kept"},
@@ -97,7 +112,6 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 }
 
 func TestATransferThroughAGatewayThatRenumbersSparesItsSource(t *testing.T) {
-	knownbug.Open(t, "I33", "has overwritten its source")
 	own, start := withACLs(t, true)
 	whole := start().dir
 	frame := whole + "/reef/in/frame"
@@ -109,6 +123,64 @@ func TestATransferThroughAGatewayThatRenumbersSparesItsSource(t *testing.T) {
 	} else if string(got) != "outer" || !strings.Contains(string(out), "inside the other") {
 		t.Errorf("the source has %q, and the import ends with %v: %s", got, err, out)
 	}
+}
+
+func TestATransferFindsEachNestingThroughAGatewayAndNoOther(t *testing.T) {
+	own, start := withACLs(t, true)
+	whole, old := start().dir, time.Unix(1000, 0)
+	files := []string{"/reef/frame", "/reef/in/frame", "/reef/in/in/frame"}
+	must(t, os.MkdirAll(whole+"/reef/in/in", 0o755))
+	for _, file := range files {
+		must(t, os.WriteFile(whole+file, []byte(file), 0o644))
+	}
+	for _, file := range files {
+		must(t, os.Chtimes(whole+path.Dir(file), old, old))
+	}
+	above, inner := reexport(t, whole, 0), reexport(t, whole+"/reef/in", 0)
+	shoal := func(args ...string) (string, error) {
+		if args[0] == "import" {
+			args = append(args, "--trust-modes")
+		}
+		out, err := exec.Command(devtest.Binary(t), append(args, "--dir", own.Dir())...).CombinedOutput()
+		return string(out), err
+	}
+	for _, args := range [][]string{
+		{"import", above + "/reef", "/reef"},
+		{"import", above + "/reef", "/reef/in"},
+		{"import", above + "/reef", "/reef/in/new"},
+		{"export", "/reef", above + "/reef"},
+		{"export", "/reef", inner},
+		{"export", "/reef", inner + "/new"},
+		{"export", "/reef", inner, "--dry-run"},
+		{"import", inner, "/reef", "--list", list(t, "in")},
+		{"export", "/reef/in", above + "/reef", "--list", list(t, "in")},
+	} {
+		if out, err := shoal(args...); err == nil || !strings.Contains(out, "inside the other") {
+			t.Errorf("%v ends with %v: %s", args, err, out)
+		}
+		for _, file := range files {
+			entries, err := os.ReadDir(whole + path.Dir(file))
+			if got, _ := os.ReadFile(whole + file); string(got) != file || len(entries) > 2 {
+				t.Fatalf("after %v, %s has %q beside %v: %v", args, file, got, entries, err)
+			}
+		}
+	}
+
+	// A copy looks just like its original.
+	unchanged := regexp.MustCompile(` 0 \(0B\), updated? 0 and deleted? 0`)
+	for _, args := range [][]string{{"import", above + "/reef", "/copy"}, {"export", "/reef", above + "/out"}} {
+		for _, more := range [][]string{nil, {"--delete"}, {"--dry-run", "--verify"}} {
+			if out, err := shoal(append(args, more...)...); err != nil || more != nil && !unchanged.MatchString(out) {
+				t.Errorf("%v %v ends with %v: %s", args, more, err, out)
+			}
+		}
+	}
+}
+
+func list(t *testing.T, paths string) string {
+	file := t.TempDir() + "/list"
+	must(t, os.WriteFile(file, []byte(paths), 0o644))
+	return file
 }
 
 // reexport stands in for a gateway. It mixes a file's device into its number, unless that is the given device.

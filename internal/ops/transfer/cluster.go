@@ -54,21 +54,30 @@ func (c *cluster) find(ctx context.Context, at string) (*node, error) {
 	return c.nodeOf(nil, &found), err
 }
 
-// makeTop is find for a target. It makes the folder and those above it, as `mkdir -p` would.
-func (c *cluster) makeTop(ctx context.Context, at string, mode uint32) (*node, error) {
-	if top, err := c.find(ctx, at); !errors.Is(err, syscall.ENOENT) {
-		return top, err
+// makeTop is find for a target. It makes the folder and those above it, as `mkdir -p` would, and also returns those that it has made.
+func (c *cluster) makeTop(ctx context.Context, at string, mode uint32) (top *node, made []*node, err error) {
+	if top, err = c.find(ctx, at); !errors.Is(err, syscall.ENOENT) {
+		return top, nil, err
 	}
 	at = path.Join("/", at)
-	above, err := c.makeTop(ctx, path.Dir(at), 0o755)
+	above, made, err := c.makeTop(ctx, path.Dir(at), 0o755)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	_, err = c.bulk().Create(ctx, c.user, fsop.Create{Dir: above.Ino, Name: path.Base(at), Mode: syscall.S_IFDIR | mode}, nil)
-	if err != nil && !errors.Is(err, syscall.EEXIST) {
-		return nil, fmt.Errorf("make %q: %w", at, err)
+	if dir, err := c.create(ctx, place{dir: above, name: path.Base(at)}, fsop.Create{Mode: syscall.S_IFDIR | mode}, nil); err == nil {
+		made = append(made, dir)
+	} else if !errors.Is(err, syscall.EEXIST) {
+		return nil, nil, fmt.Errorf("make %q: %w", at, err)
 	}
-	return c.find(ctx, at)
+	top, err = c.find(ctx, at)
+	return top, made, err
+}
+
+// unmake undoes makeTop. A folder stays if somebody has put it to use.
+func (c *cluster) unmake(ctx context.Context, made []*node) {
+	for _, dir := range slices.Backward(made) {
+		_ = c.remove(ctx, dir)
+	}
 }
 
 func (c *cluster) nodeOf(dir *node, entry *fsop.DirEntry) *node {

@@ -5,31 +5,31 @@ import (
 	"syscall"
 )
 
-// dryRun is a target that is read, and never changed. What it pretends to make has no inode number.
+// dryRun is a target that is read, and never changed.
 type dryRun struct{ side }
 
 func pretended(at place, mode uint32) *node {
-	made := &node{parent: at.dir, name: at.name}
+	made := &node{parent: at.dir, name: at.name, isPretended: true}
 	made.Mode = mode
 	return made
 }
 
 func (d dryRun) list(ctx context.Context, dir *node) ([]*node, error) {
-	if dir.Ino == 0 {
+	if dir.isPretended {
 		return nil, nil
 	}
 	return d.side.list(ctx, dir)
 }
 
 func (d dryRun) lookup(ctx context.Context, dir *node, name string) (*node, error) {
-	if dir.Ino == 0 {
+	if dir.isPretended {
 		return nil, nil
 	}
 	return d.side.lookup(ctx, dir, name)
 }
 
 func (d dryRun) describe(ctx context.Context, n *node) error {
-	if n.Ino == 0 {
+	if n.isPretended {
 		return nil
 	}
 	return d.side.describe(ctx, n)

@@ -21,9 +21,11 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
@@ -110,6 +112,11 @@ type Job struct {
 	// sourceRoots has the source's top, and the selected mounts below it. targetMounts has the paths of those below the target's.
 	sourceRoots  []*node
 	targetMounts []string
+	// targetPath has the names from the cluster's root to an import's target. It is nil if the credential hides some.
+	targetPath []string
+	// sourceWay leads to an import's source.
+	sourceWay []step
+	gateways  gateways
 	// missingMounts has the paths in an import's source that fstab wants mounted, and that are not.
 	missingMounts []string
 
@@ -140,6 +147,7 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 	if err := source.describe(ctx, from); err != nil {
 		return fmt.Errorf("%q: %w", folder, err)
 	}
+	var made []*node
 	to, err := target.find(ctx, at)
 	switch absent := errors.Is(err, syscall.ENOENT); {
 	case target.snapshot != 0:
@@ -147,9 +155,9 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 	case absent && j.DryRun:
 		to, err = pretended(place{}, syscall.S_IFDIR), nil
 	case absent:
-		to, err = target.makeTop(ctx, at, unfilledMode)
+		to, made, err = target.makeTop(ctx, at, unfilledMode)
 	}
-	if err == nil && to.Ino != 0 {
+	if err == nil && !to.isPretended {
 		to.findAgain, err = target.finder(at), target.describe(ctx, to)
 	}
 	if err != nil {
@@ -159,8 +167,14 @@ func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.Use
 		j.crew = crewOf(above)
 	}
 	j.source, j.target, j.user, j.keepsACLs = source, target, target.user, client.Policy().ACLs
-	j.missingMounts = missingMounts(source)
-	return j.run(ctx, from, to)
+	j.missingMounts, j.sourceWay = missingMounts(source), stepsTo(folder)
+	if _, whole := target.climb(ctx, to.Ino); whole {
+		j.targetPath = strings.Split(at, "/")
+	}
+	if err = j.run(ctx, from, to); errors.Is(err, errInsideItself) {
+		target.unmake(ctx, made)
+	}
+	return err
 }
 
 // Export is the reverse of Import. The path may lead into a snapshot. user is this process's.
@@ -170,6 +184,7 @@ func (j *Job) Export(ctx context.Context, client *fsclient.Client, user fsop.Use
 	if err == nil {
 		err = source.describe(ctx, from)
 	}
+	absent := absentFolders(folder)
 	if err == nil && !j.DryRun {
 		err = cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(folder)), 0o755), os.MkdirAll(folder, os.ModeSticky|unfilledMode&os.ModePerm))
 	}
@@ -186,10 +201,26 @@ func (j *Job) Export(ctx context.Context, client *fsclient.Client, user fsop.Use
 	defer target.close()
 	defer target.outlastMarks()
 	from.findAgain, to.findAgain = source.finder(at), localFinder(folder)
-	if err := j.exportTo(ctx, from, target, to); err != nil || j.DryRun {
+	if err = j.exportTo(ctx, from, target, to); errors.Is(err, errInsideItself) {
+		for _, made := range absent {
+			_ = syscall.Rmdir(made) // It stays if somebody has put it to use.
+		}
+	}
+	if err != nil || j.DryRun {
 		return err
 	}
 	return target.sync(to) // A killed export may have left that undone.
+}
+
+// absentFolders returns a local folder and those above it, as far as they do not exist.
+func absentFolders(folder string) (absent []string) {
+	for folder = filepath.Clean(folder); !slices.Contains(absent, folder); folder = filepath.Dir(folder) {
+		if _, err := os.Lstat(folder); !errors.Is(err, syscall.ENOENT) {
+			break
+		}
+		absent = append(absent, folder)
+	}
+	return absent
 }
 
 func (j *Job) exportTo(ctx context.Context, from *node, target *local, to *node) error {
@@ -216,6 +247,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 		return err
 	}
 	j.tops.from, j.tops.to, j.bare.source, j.bare.target = new(*from), new(*to), j.source, j.target
+	j.folders, j.gateways.lately = semaphore.NewWeighted(foldersAtOnce), fsop.Time(time.Now().Add(-cacheAge).UnixNano())
 	if err := j.checkNesting(ctx); err != nil {
 		return err
 	}
@@ -225,6 +257,9 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 	if j.DryRun {
 		j.target = dryRun{j.target}
 	}
+	if len(j.sourceWay) > 0 {
+		j.target = sparing{j.target, j.sourceWay}
+	}
 	if j.Delete {
 		if err := cmp.Or(j.checkNotEmptied(ctx, from, to), j.checkListFits(ctx, from, to)); err != nil {
 			return err
@@ -233,7 +268,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 	if !j.Only.isWhole() && len(j.Only.below) == 0 {
 		j.pass(from, "the list is empty, so nothing in it is copied")
 	}
-	j.files, j.folders, j.bytes = make(chan func()), semaphore.NewWeighted(foldersAtOnce), semaphore.NewWeighted(bytesAtOnce)
+	j.files, j.bytes = make(chan func()), semaphore.NewWeighted(bytesAtOnce)
 	j.links.waiting, j.deletions.blocked, j.deletions.sought = map[linkedFile]names{}, map[string]bool{}, map[string]bool{}
 	j.replacements.unsought, j.replacements.sought = map[look]bool{}, map[look]bool{}
 	var workers sync.WaitGroup

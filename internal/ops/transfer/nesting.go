@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -24,7 +26,7 @@ var errInsideItself = errors.New("one of the two trees is inside the other, thro
 // checkNesting comes before any change. It refuses a target that is within what is selected of the source. Otherwise the target
 // can lead into the source only through a top or a mount, and it notes those.
 func (j *Job) checkNesting(ctx context.Context) error {
-	if j.sourceRoots = []*node{j.tops.from}; j.tops.to.Ino == 0 || j.tops.from.Snapshot != 0 {
+	if j.sourceRoots = []*node{j.tops.from}; j.tops.to.isPretended || j.tops.from.Snapshot != 0 {
 		return nil
 	}
 	inSource, err1 := mountsIn(j.source)
@@ -44,19 +46,41 @@ func (j *Job) checkNesting(ctx context.Context) error {
 	return nil
 }
 
-// findInSource returns the folder of the source that is the target's top or one of its mounts, or nil.
+// findInSource returns the folder of the source that is the target's top or one of its mounts, or nil. The walk reports any that
+// cannot be listed.
 func (j *Job) findInSource(ctx context.Context, to *node) *node {
-	for _, from := range j.sourceRoots {
-		if found := j.findTarget(ctx, from, to, j.wayTo(ctx, from, to)); found != nil {
-			return found
+	var found atomic.Pointer[node]
+	var tasks sync.WaitGroup
+	var search func(from *node, mayLead func(*node) bool)
+	search = func(from *node, mayLead func(*node) bool) {
+		if found.Load() != nil || !from.stated && j.source.describe(ctx, from) != nil {
+			return
+		} else if j.isSameFolder(ctx, from, to) || j.isSameThroughGateway(ctx, from, to, to) {
+			found.Store(from)
+			return
+		} else if mayLead == nil {
+			return
+		}
+		entries, _ := j.listSource(ctx, &folder{from: new(*from), only: j.Only.of(from)})
+		for _, e := range entries {
+			if e.from != nil && e.from.IsDir() && !j.excluded.match(e.name) && mayLead(e.from) {
+				j.descend(&tasks, func() { search(e.from, mayLead) })
+			}
 		}
 	}
-	return nil
+	for _, from := range j.sourceRoots {
+		search(from, j.wayTo(ctx, from, to))
+	}
+	tasks.Wait()
+	return found.Load()
 }
 
 // checkNotSource takes a described folder of the target, before anything in it is changed.
 func (j *Job) checkNotSource(ctx context.Context, to *node) error {
-	if slices.ContainsFunc(j.sourceRoots, func(from *node) bool { return j.isSameFolder(ctx, from, to) }) ||
+	isSame := func(from *node) bool {
+		return j.isSameFolder(ctx, from, to) || j.isSameThroughGateway(ctx, from, to, from)
+	}
+	if slices.ContainsFunc(j.sourceRoots, isSame) ||
 		len(j.targetMounts) > 0 && slices.Contains(j.targetMounts, to.path()) && j.findInSource(ctx, to) != nil {
 		return errInsideItself
 	}
@@ -128,13 +152,18 @@ func (j *Job) findSelected(ctx context.Context, path string) *node {
 
 // wayTo returns which folders below a root of the source may lead to a root of the target, or nil if none can.
 func (j *Job) wayTo(ctx context.Context, from, to *node) (mayLead func(*node) bool) {
+	if j.gatewayOf(j.bare.target, to) != noGateway { // Nothing tells which folder a gateway serves.
+		return func(*node) bool { return true }
+	} else if j.gatewayOf(j.bare.source, from) != noGateway {
+		return func(n *node) bool { return j.targetPath == nil || slices.Contains(j.targetPath, n.name) }
+	}
 	var way []ident.Ino
-	if c, imports := j.bare.target.(*cluster); imports && isOn(j.bare.source, from, mayShowCluster...) {
+	if c, imports := j.bare.target.(*cluster); imports && isOn(j.bare.source, from, unix.FUSE_SUPER_MAGIC) {
 		var whole bool
-		if way, whole = c.climb(ctx, to.Ino); !whole && isOn(j.bare.source, from, unix.FUSE_SUPER_MAGIC) {
+		if way, whole = c.climb(ctx, to.Ino); !whole {
 			return func(*node) bool { return true } // The mount's credential may reach higher than the job's.
 		}
-	} else if c, exports := j.bare.source.(*cluster); exports && isOn(j.bare.target, to, mayShowCluster...) {
+	} else if c, exports := j.bare.source.(*cluster); exports && isOn(j.bare.target, to, unix.FUSE_SUPER_MAGIC) {
 		way, _ = c.climb(ctx, to.Ino)
 	}
 	if way == nil {
@@ -142,9 +171,6 @@ func (j *Job) wayTo(ctx context.Context, from, to *node) (mayLead func(*node) bo
 	}
 	return func(n *node) bool { return slices.Contains(way, n.Ino) }
 }
-
-// mayShowCluster has the file systems of a mount and of a gateway's clients.
-var mayShowCluster = []uint32{unix.FUSE_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}
 
 func isOn(tree side, dir *node, kinds ...uint32) bool {
 	var fs unix.Statfs_t
@@ -165,22 +191,4 @@ func (c *cluster) climb(ctx context.Context, ino ident.Ino) (way []ident.Ino, wh
 		way, ino = append(way, ino), dir.Parent
 	}
 	return way, true
-}
-
-// findTarget returns the folder of the source that is a folder of the target, or nil. The walk reports any that cannot be listed.
-func (j *Job) findTarget(ctx context.Context, from, to *node, mayLead func(*node) bool) *node {
-	if j.isSameFolder(ctx, from, to) {
-		return from
-	} else if mayLead == nil {
-		return nil
-	}
-	entries, _ := j.listSource(ctx, &folder{from: new(*from), only: j.Only.of(from)})
-	for _, e := range entries {
-		if e.from != nil && e.from.IsDir() && !j.excluded.match(e.name) && mayLead(e.from) {
-			if found := j.findTarget(ctx, e.from, to, mayLead); found != nil {
-				return found
-			}
-		}
-	}
-	return nil
 }

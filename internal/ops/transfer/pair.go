@@ -49,7 +49,7 @@ func (j *Job) pair(ctx context.Context, f *folder) ([]*entry, error) {
 		return !j.excluded.match(e.name) && (mine || f.adopted || e.err != nil || e.from != nil && (e.from.IsDir() || e.from.Type() == 0))
 	}
 	// A share makes all the subfolders of its own folders, so that none of those seems complete too early.
-	if !mine && !f.adopted && !slices.ContainsFunc(entries, concerns) && (f.parent == nil || !j.isMine(f.parent.from)) {
+	if !mine && !f.adopted && !slices.ContainsFunc(entries, concerns) && (f.parent == nil && !j.wasProbed(f.to) || f.parent != nil && !j.isMine(f.parent.from)) {
 		return nil, nil
 	}
 	if err := j.makeFolder(ctx, f, len(entries)); err != nil {

@@ -93,6 +93,8 @@ func (j *Job) enter(ctx context.Context, f *folder) error {
 			return fmt.Errorf("its copy cannot be listed: %w", err)
 		} else if err := j.checkNotSource(ctx, f.to); err != nil {
 			return err
+		} else if j.wasProbed(f.to) {
+			f.changed.Store(true)
 		}
 	}
 	if err := j.checkStillMounted(ctx, f); err != nil {

@@ -37,6 +37,8 @@ type side interface {
 	mkdir(ctx context.Context, at place, near bool) (*node, error)
 	// put makes anything else. It gets its name only once it is whole and durable. from is nil if there are no bytes.
 	put(ctx context.Context, at place, want *node, from *reader) (*node, error)
+	// makeEmpty makes a private file without bytes, in one step.
+	makeEmpty(ctx context.Context, at place) (*node, error)
 	link(ctx context.Context, at place, file *node) error
 	// restate gives a node the attributes of another, whose bytes it must have.
 	restate(ctx context.Context, have, want *node) error
@@ -73,6 +75,8 @@ type node struct {
 	unsettled bool
 	// isMountRoot is set for a local folder that is described, if a mount begins there.
 	isMountRoot bool
+	// isPretended is set for what only a dry run has made. A real folder may have the number zero too, as some FUSE roots do.
+	isPretended bool
 	// mark is the fingerprint that the copy of a folder is to get with its attributes, or zero.
 	mark uint64
 }

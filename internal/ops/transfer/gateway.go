@@ -1,0 +1,190 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// A gateway may show a folder of the cluster with other numbers, rights and change times, but a name that is made in the one
+// appears in the other. So two folders that look alike are told apart by a probe, which is an empty file in the target's.
+
+// gateways has what a job has learnt about the local file systems that may be a gateway's.
+type gateways struct {
+	// kinds has the gatewayKind of each device, and names the nameSet of each root that has been listed.
+	kinds, names sync.Map
+	// verdicts has a function for each probed pair of folders, and probed the ids of the target's.
+	verdicts, probed sync.Map
+	// lately is a little before the job began.
+	lately fsop.Time
+}
+
+// cacheAge is how old the times may be that a gateway shows.
+const cacheAge = 2 * time.Minute
+
+type gatewayKind int
+
+const (
+	noGateway gatewayKind = iota
+	anyGateway
+	// nfsGateway passes change times on, since its clients rely on them.
+	nfsGateway
+)
+
+// mayShowCluster has the file systems of a mount and of a gateway's clients.
+var mayShowCluster = []uint32{unix.FUSE_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.V9FS_MAGIC}
+
+// gatewayOf takes a folder whose device is known.
+func (j *Job) gatewayOf(tree side, dir *node) gatewayKind {
+	if _, isLocal := tree.(*local); !isLocal || !j.hasCluster() {
+		return noGateway
+	} else if kind, known := j.gateways.kinds.Load(dir.device); known {
+		return kind.(gatewayKind)
+	}
+	kind := noGateway
+	if isOn(tree, dir, unix.NFS_SUPER_MAGIC) {
+		kind = nfsGateway
+	} else if isOn(tree, dir, mayShowCluster...) && !hasType(dir.device, "fuse.shoal", "fuseblk") {
+		kind = anyGateway
+	}
+	j.gateways.kinds.Store(dir.device, kind)
+	return kind
+}
+
+func (j *Job) hasCluster() bool {
+	_, imports := j.bare.target.(*cluster)
+	_, exports := j.bare.source.(*cluster)
+	return imports || exports
+}
+
+func hasType(device uint64, types ...string) bool {
+	mounts, _ := mountinfo.GetMounts(nil) // After a failure it may be a gateway.
+	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
+		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == device && slices.Contains(types, m.FSType)
+	})
+}
+
+// isSameThroughGateway reports whether a folder of the source is one of the target. Both are described, and root is the one of
+// them that is compared with many.
+func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bool {
+	kind, near, far := j.gatewayOf(j.bare.source, from), from, to
+	if j.exports() {
+		kind, near, far = j.gatewayOf(j.bare.target, to), to, from
+	}
+	if kind == noGateway || from.Snapshot != 0 || to.isPretended {
+		return false
+	}
+	sameChange := near.Ctime == roundDown(far.Ctime, max(near.timeStep, 1))
+	busy := far.Mtime > j.gateways.lately || root != to && to.Mtime > j.gateways.lately
+	if !sameChange && !busy && (kind == nfsGateway || !near.hasTimeOf(far)) || !j.haveLikeNames(ctx, from, to, root) {
+		return false
+	} else if j.DryRun {
+		return sameChange
+	}
+	verdict, _ := j.gateways.verdicts.LoadOrStore([2]fileID{from.id(), to.id()}, sync.OnceValue(func() bool {
+		same, err := j.probe(ctx, from, to)
+		return same || err != nil && sameChange
+	}))
+	return verdict.(func() bool)()
+}
+
+// haveLikeNames reports whether the cluster's folder has at least half of the local one's names. A gateway may hide or mangle some.
+func (j *Job) haveLikeNames(ctx context.Context, from, to, root *node) bool {
+	namesIn := func(tree side, dir *node) map[string]*node {
+		if names, known := j.gateways.names.Load(dir); known {
+			return names.(map[string]*node)
+		}
+		entries, _ := tree.list(ctx, new(*dir)) // The walk reports a failure.
+		names := nameSet(slices.DeleteFunc(entries, func(n *node) bool { return partialName.MatchString(n.name) }))
+		if dir == root {
+			j.gateways.names.Store(dir, names)
+		}
+		return names
+	}
+	near, far := namesIn(j.bare.source, from), namesIn(j.bare.target, to)
+	if j.exports() {
+		near, far = far, near
+	}
+	if len(near) == 0 || len(near) > 2*len(far) {
+		return len(near) == len(far)
+	}
+	shared := 0
+	for name := range near {
+		if far[name] != nil || strings.ContainsRune(name, '~') { // Samba shows such a name for one that Windows cannot spell.
+			shared++
+		}
+	}
+	return 2*shared >= len(near)
+}
+
+// probe reports whether a name that is made in a folder of the target appears in one of the source.
+func (j *Job) probe(ctx context.Context, from, to *node) (same bool, err error) {
+	// A job that is ended must still take the name away.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+	defer cancel()
+	j.gateways.probed.Store(to.id(), nil)
+	f := &folder{to: to}
+	defer j.undoProbe(ctx, f)
+	for range mostTries {
+		var made *node
+		if err := j.unlocking(ctx, f, func() (err error) {
+			made, err = j.target.makeEmpty(ctx, place{dir: to, name: newPartials(j.Share).next()})
+			return err
+		}); err != nil {
+			return false, err
+		}
+		f.changed.Store(true)
+		found, unknown := j.bare.source.lookup(ctx, from, made.name)
+		err = j.unlocking(ctx, f, func() error { return j.target.remove(ctx, made) })
+		if err != nil && !isGone(err) {
+			j.fail(ctx, made, fmt.Errorf("it cannot be deleted: %w", err))
+		}
+		if found != nil || !isGone(err) { // Otherwise another share has swept it away too early.
+			return found != nil, unknown
+		}
+	}
+	return false, err
+}
+
+const probeTimeout = time.Minute
+
+// undoProbe passes over a failure. If the folder is a copy, the walk gives it its attributes again.
+func (j *Job) undoProbe(ctx context.Context, f *folder) {
+	if have, err := describeAgain(ctx, j.target, f.to); err == nil && (f.changed.Load() || f.disturbed.Load()) {
+		want := *have
+		if want.Mtime = f.to.Mtime; f.disturbed.Load() {
+			want.SetPermissions(f.to.Mode)
+		}
+		_ = j.target.restate(ctx, have, &want)
+	}
+}
+
+// wasProbed reports whether a folder of the target may have lost its time to a probe, as it can if two shares probe at once.
+func (j *Job) wasProbed(to *node) bool {
+	_, probed := j.gateways.probed.Load(to.id())
+	return probed
+}
+
+func (c *cluster) makeEmpty(ctx context.Context, at place) (*node, error) {
+	return c.create(ctx, at, fsop.Create{Mode: syscall.S_IFREG | 0o600}, nil)
+}
+
+func (l *local) makeEmpty(ctx context.Context, at place) (*node, error) {
+	made := &node{parent: at.dir, name: at.name}
+	return made, l.in(at.dir, func(dir int) error {
+		file, err := writeFile(ctx, dir, at.name, nil)
+		if err == nil {
+			_ = file.Close() // It has no bytes to lose.
+		}
+		return err
+	})
+}
