@@ -18,7 +18,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // oddities are those of a file system that the kernel reaches through FUSE.
@@ -205,18 +204,50 @@ func TestACopyWaitsForAWriteThatIsUnderWay(t *testing.T) {
 }
 
 func TestAFileThatIsMappedForWritingIsComparedAgain(t *testing.T) {
-	withStudio(t, withACLs, func(s studio) {
+	withStudio(t, withACLs, studio.storeAroundAnImport)
+}
+
+func (s studio) storeAroundAnImport() {
+	s.sh("echo one > cache")
+	file, err := os.OpenFile(s.local("old/cache"), os.O_RDWR, 0)
+	s.must(err)
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	s.must(err, file.Close())
+	copy(mapped, "two")
+	s.in(plain)
+	copy(mapped, "six") // The page is dirty already, so this moves no time.
+	s.must(unix.Munmap(mapped))
+	s.in(plain)
+	s.wantSame()
+}
+
+func TestAMappingInMemoryOrOnAnOverlayIsNoticedToo(t *testing.T) {
+	for _, kind := range []string{"tmpfs", "overlay"} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("cd ..; mkdir lower upper work")
+			options := map[string]string{"overlay": "lowerdir=" + s.local("lower") + ",upperdir=" + s.local("upper") + ",workdir=" + s.local("work")}
+			if s.isInMemory() || unix.Mount(kind, s.local("old"), kind, 0, options[kind]) != nil {
+				s.Skip("it needs a disk, and the right to mount", kind)
+			}
+			defer func() { s.must(unix.Unmount(s.local("old"), unix.MNT_DETACH)) }()
+			s.storeAroundAnImport()
+		})
+	}
+}
+
+func (s studio) isInMemory() bool {
+	var fs unix.Statfs_t
+	s.must(unix.Statfs(s.dir, &fs))
+	return fs.Type == unix.TMPFS_MAGIC
+}
+
+func TestAFileIsComparedAgainWhileADirectWriteMayBeUnderWay(t *testing.T) {
+	withStudioAt(t, time.Now(), withACLs, func(s studio) {
 		s.sh("echo one > cache")
-		file, err := os.OpenFile(s.local("old/cache"), os.O_RDWR, 0)
-		s.must(err)
-		mapped, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		s.must(err, file.Close())
-		copy(mapped, "two")
 		s.in(plain)
-		copy(mapped, "six") // The page is dirty already, so this moves no time.
-		s.must(unix.Munmap(mapped))
-		s.in(plain)
-		s.wantSame()
+		if s.in(plain).Counts.ComparedBytes.Load() == 0 {
+			s.Error("the import has vouched for a file that had just changed")
+		}
 	})
 }
 
@@ -259,7 +290,6 @@ func TestAPartialFileThatMustStayIsReported(t *testing.T) {
 }
 
 func TestACopyRefusesNoWriterOfItsSource(t *testing.T) {
-	knownbug.OnRequest(t, "I25")
 	s := localStudio(t)
 	s.sh("echo one > log")
 	ctx, stop := context.WithCancel(s.ctx)

@@ -33,6 +33,8 @@ type local struct {
 	// needsACLs refuses a file system that may hide ACLs. showsACLs has the verdict on each device.
 	needsACLs bool
 	showsACLs sync.Map
+	// kinds has the magic number of each device's file system.
+	kinds sync.Map
 
 	// partials is set for a target.
 	partials partials
@@ -290,7 +292,7 @@ func (l *local) open(ctx context.Context, file *node) (contents, error) {
 	fd, err := l.openToRead(file, 0)
 	opened := localFile{fd, file, isCopy}
 	if err == nil && !isCopy {
-		file.unsettled = opened.hasWriter()
+		file.unsettled = !l.settle(fd, file, age)
 		// A write stamps the file before it copies its bytes, and a read need not wait for it. This seek takes the inode's lock, which
 		// the write holds. The reads meet any error again.
 		_, _ = opened.seek(ctx, 0, false)
@@ -298,16 +300,32 @@ func (l *local) open(ctx context.Context, file *node) (contents, error) {
 	return opened, err
 }
 
-// hasWriter reports whether a program on this machine is known to have the file open for writing, or mapped so. The kernel then
-// refuses a read lease. NFS and SMB refuse one for other reasons too.
-func (f localFile) hasWriter() bool {
-	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETLEASE, unix.F_UNLCK) // Otherwise the close ends it.
+// A direct write stamps its file first, and a reader cannot wait for it. One is taken to be over after longestStall, and a second
+// for each slowestWrite bytes that it can have. Linux cuts a write off at largestWrite.
+const longestStall, slowestWrite, largestWrite = 2 * time.Minute, 1 << 20, 2 << 30
+
+// settle reports whether any later change of a file's bytes will move its change time. A store to a mapping does so only if its
+// page is clean, so it has the kernel write the file back. A lease would tell of any writer, but make that one's open fail.
+func (l *local) settle(fd int, file *node, age time.Duration) bool {
+	if age.Abs() < longestStall+time.Duration(min(file.Size, largestWrite)/slowestWrite)*time.Second {
+		return false
 	}
-	var fs unix.Statfs_t
-	return errors.Is(err, syscall.EAGAIN) &&
-		(unix.Fstatfs(f.fd, &fs) != nil || !slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(fs.Type)))
+	kind, known := l.kinds.Load(file.device)
+	if !known {
+		var fs unix.Statfs_t
+		if unix.Fstatfs(fd, &fs) != nil {
+			return false
+		}
+		kind = uint32(fs.Type)
+		l.kinds.Store(file.device, kind)
+	}
+	switch kind.(uint32) {
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC: // Their pages are never clean.
+		return false
+	case unix.OVERLAYFS_SUPER_MAGIC: // Its pages are another file's, which only this call reaches.
+		return uninterrupted(func() error { return unix.Fdatasync(fd) }) == nil
+	}
+	return uninterrupted(func() error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) }) == nil
 }
 
 func (f localFile) seek(_ context.Context, offset uint64, hole bool) (uint64, error) {

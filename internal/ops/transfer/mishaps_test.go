@@ -180,6 +180,9 @@ func TestARepeatComparesAFileOnceForEachChange(t *testing.T) {
 				}
 			}
 		}
+		if s.isInMemory() {
+			s.Skip("an import vouches for no file of a tmpfs")
+		}
 		s.fill()
 		wantCompared(s.in, 0, 0)
 		wantCompared(s.out, 0, 0)

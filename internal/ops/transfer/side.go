@@ -71,7 +71,7 @@ type node struct {
 	xattrs []fsop.Xattr // They are in order of name.
 	// timeStep is how coarsely its file system seems to keep times, or zero.
 	timeStep fsop.Time
-	// unsettled is set by open if a program has the file open for writing. Stores to a mapping may then move no time.
+	// unsettled is set by open if the file's bytes may yet change without moving its change time.
 	unsettled bool
 	// isMountRoot is set for a local folder that is described, if a mount begins there.
 	isMountRoot bool
