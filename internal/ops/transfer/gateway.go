@@ -43,9 +43,9 @@ const (
 // mayShowCluster has the file systems of a mount and of a gateway's clients.
 var mayShowCluster = []uint32{unix.FUSE_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.V9FS_MAGIC}
 
-// gatewayOf takes a folder whose device is known.
-func (j *Job) gatewayOf(tree side, dir *node) gatewayKind {
-	if _, isLocal := tree.(*local); !isLocal || !j.hasCluster() {
+// gatewayOf takes a folder whose device is known, and the other side.
+func (j *Job) gatewayOf(tree side, dir *node, other side) gatewayKind {
+	if _, mayShow := other.(*cluster); !mayShow {
 		return noGateway
 	} else if kind, known := j.gateways.kinds.Load(dir.device); known {
 		return kind.(gatewayKind)
@@ -54,16 +54,12 @@ func (j *Job) gatewayOf(tree side, dir *node) gatewayKind {
 	if isOn(tree, dir, unix.NFS_SUPER_MAGIC) {
 		kind = nfsGateway
 	} else if isOn(tree, dir, mayShowCluster...) && !hasType(dir.device, "fuse.shoal", "fuseblk") {
-		kind = anyGateway
+		if shows, known := showsCluster(tree, dir, other); shows || !known { // A gateway may pass on the mount's label.
+			kind = anyGateway
+		}
 	}
 	j.gateways.kinds.Store(dir.device, kind)
 	return kind
-}
-
-func (j *Job) hasCluster() bool {
-	_, imports := j.bare.target.(*cluster)
-	_, exports := j.bare.source.(*cluster)
-	return imports || exports
 }
 
 func hasType(device uint64, types ...string) bool {
@@ -76,9 +72,9 @@ func hasType(device uint64, types ...string) bool {
 // isSameThroughGateway reports whether a folder of the source is one of the target. Both are described, and root is the one of
 // them that is compared with many.
 func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bool {
-	kind, near, far := j.gatewayOf(j.bare.source, from), from, to
+	kind, near, far := j.gatewayOf(j.bare.source, from, j.bare.target), from, to
 	if j.exports() {
-		kind, near, far = j.gatewayOf(j.bare.target, to), to, from
+		kind, near, far = j.gatewayOf(j.bare.target, to, j.bare.source), to, from
 	}
 	if kind == noGateway || from.Snapshot != 0 || to.isPretended {
 		return false

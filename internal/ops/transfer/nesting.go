@@ -152,9 +152,9 @@ func (j *Job) findSelected(ctx context.Context, path string) *node {
 
 // wayTo returns which folders below a root of the source may lead to a root of the target, or nil if none can.
 func (j *Job) wayTo(ctx context.Context, from, to *node) (mayLead func(*node) bool) {
-	if j.gatewayOf(j.bare.target, to) != noGateway { // Nothing tells which folder a gateway serves.
+	if j.gatewayOf(j.bare.target, to, j.bare.source) != noGateway { // Nothing tells which folder a gateway serves.
 		return func(*node) bool { return true }
-	} else if j.gatewayOf(j.bare.source, from) != noGateway {
+	} else if j.gatewayOf(j.bare.source, from, j.bare.target) != noGateway {
 		return func(n *node) bool { return j.targetPath == nil || slices.Contains(j.targetPath, n.name) }
 	}
 	var way []ident.Ino
