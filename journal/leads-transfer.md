@@ -12,3 +12,5 @@
 | One of a plain user's three shares once refused to open a folder. | Not repeated. By the code, it can have seen another share close that for a moment. The check now goes by the folder as the job entered it. |
 | Such shares once all succeeded, and left a folder with the wrong time. | Not tried, and the cause is unknown. The 30 earlier turns of four such shares had not shown it. |
 | `--delete` runs while a mount below the source is missing. | Reproduced, and fixed as [I35](bugs/I35-a-missing-mount-empties-its-copy.md). |
+| `import r/link /r --delete` deletes the link that names its source. | Reproduced, and fixed with [I33](bugs/I33-a-transfer-overwrites-its-source.md). |
+| A refused nested transfer leaves its target folder behind. | Reproduced, and fixed with the same. |

@@ -1,6 +1,6 @@
 # I25: an import can make an open in its source fail with EAGAIN
 
-**Found by** the fixer of [I8](I8-a-torn-file-from-one-long-write.md), and by a tester, both models. It is open.
+**Found by** the fixer of [I8](I8-a-torn-file-from-one-long-write.md), and by a tester, both models.
 
 **How it showed.** A loop opened one file with `O_WRONLY|O_NONBLOCK` beside 60 imports of it, and 31 of 1.4 million opens failed. An ordinary open only waits.
 
@@ -12,6 +12,11 @@ So an import could again keep old bytes, which is worse.
 A small program then searched the descriptors and mappings in `/proc`, beside the lease. Both found an ordinary writer. Only the lease found one outside the search's PID namespace, or a loop device.
 With 300 processes of 40 descriptors each, on busy processors, a search took 390 ms and the lease 10 µs. So this too would trade a rare error for old bytes.
 
-Comparing every recently changed file again was not built. It would rest on a guess at how long a write can last.
+**Fix.** The lease is gone, and each of the three gaps above has its own answer. A job has the kernel write a file back before it reads that, so the next store to a mapping stamps it. A file on tmpfs never gets a fingerprint. Nor does one that has changed within two minutes and a second for each MiB, which covers a direct write that is under way.
 
-**Test.** `transfer.TestACopyRefusesNoWriterOfItsSource`, which depends on luck.
+That time is a guess, which is why this was not built at first. It is wrong only if one direct write stalls for longer, and the import reads the file meanwhile without stalling too. The seek of I8 still waits for a buffered write of any length.
+In return it needs no ownership of the file, and also covers a fresh file on a network mount, where the lease told nothing.
+
+**Tests.** `transfer.TestACopyRefusesNoWriterOfItsSource`, `TestAMappingInMemoryOrOnAnOverlayIsNoticedToo` and `TestAFileIsComparedAgainWhileADirectWriteMayBeUnderWay`.
+
+**Cost.** The next run compares the files that were fresh, and every run compares those of a tmpfs. Each file that is read takes one system call in place of two. That is reasoned, not timed.

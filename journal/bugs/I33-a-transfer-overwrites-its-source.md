@@ -14,6 +14,13 @@
 
 **Cost.** One read of the mount table and a few listings, by reasoning.
 
-**Limits.** A refused job has already made its empty target folder. A gateway that shows other inode numbers than the tree's hides the nesting. `mount.TestATransferThroughAGatewayThatRenumbersSparesItsSource` is marked for that. A FUSE loopback stands for the gateway, and the test passes if that keeps the numbers.
-
 A later tester imported a folder onto itself through a gateway, which stripped its attributes. Two tops with one number and one change time now count as the same. `mount.TestAnImportOntoItselfThroughAGatewayIsRefused` shows that. An untouched top of a restored tree is then refused through a gateway too.
+
+**Gateways that renumber.** Other inode numbers hid the nesting from all of that. A job now makes an empty file in the target's folder, and looks for its name in the source's. Change times would not do, since FUSE file systems need not pass them on, and a restored tree has the same. Setting a time as the probe would be defeated by a cache of attributes.
+It probes only folders that look alike: they have the same time or have changed lately, and share half of their names. On NFS the change time must match, so a repeat from an old filer makes no probe. A dry run, or a probe that cannot be made, goes by the change time.
+The new test also found a root with the number zero, which a job took for a dry run's pretence and left unchecked.
+
+The tests are `mount.TestATransferThroughAGatewayThatRenumbersSparesItsSource` and `TestATransferFindsEachNestingThroughAGatewayAndNoOther`. A FUSE loopback stands for the gateway. No kernel's NFS or SMB client was tried.
+An export to such a file system lists the selected folders once more, by reasoning. An import that is killed during a probe leaves an empty file, which `--delete` removes.
+
+**Two leads of testers.** A refused job left the target folder that it had made, and now removes it. `import r/link /r --delete` deleted the link that named its source. An import now spares each name on the way to its source, a mount point too. `TestATransferThroughAMountNeverDeletesItsOwnSource` shows both.

@@ -12,4 +12,10 @@
 
 **Cost.** A share that deletes anything takes a `stat` of every selected file of the source, where it only listed them. That was not timed. A folder's time cannot spare it, since other shares set the time of the copy too.
 
-**Limits.** Replacing a copy is no deletion. If the file that had the name has itself moved to a third share, it has no copy until that share runs. `TestAShareKeepsACopyOfAReplacedFileThatHasMoved` is marked for that.
+**Replaced copies.** That fix still let a share replace the copy of a file that had moved to another share. A share now searches for the originals of the copies that it replaces too, with or without `--delete`. It puts off its own plain replacements until then, and keeps an old copy whose original it could not copy.
+Copying a moved file can replace a further copy, so the search repeats. The third search takes all that other shares would replace, so a long chain of renames needs no search for each step.
+
+The tests are `TestAShareKeepsACopyOfAReplacedFileThatHasMoved`, `TestAShareFollowsAChainOfRenames` and `TestAShareThatFailsOrIsKilledKeepsTheCopyOfAReplacedFile`. The seeds now draw chains.
+A share that replaces anything pays for the search, and holds about 1 KB for each such file, by reasoning.
+
+**Limits.** Some copies are replaced before the search: those in a chain, of hard links, under a new folder's name, or of the same size and time. A share that is killed just then leaves the moved file to its own share. A killed run without shares also leaves it for the repeat, and two files that have swapped names allow no other order.

@@ -12,4 +12,19 @@
 
 **Cost.** One more change for each mount, once, by reasoning.
 
-**Limits.** It needs an earlier import at level 5 that has seen the mount. As at the top, a bare folder with stray entries passes for the volume. `TestAMissingMountThatNoImportHasSeenKeepsItsCopy` and `TestAStrayFileDoesNotPassForAMissingMount` are marked for these.
+**The second fix.** The first needed an earlier import at level 5, and a bare folder that was there and empty. Testers, also models, showed each gap.
+
+- A marked folder that is no mount is now refused if it lacks any path of its copy, and so is the deletion of a marked copy. That covers strays, a folder that is gone, and with `--delete` the top.
+- The mark has the number of the volume's root. So the same volume passes where another machine or a snapshot shows it as a plain folder.
+- A mount that `/etc/fstab` lists counts as marked.
+- A copy without any mark is doubted if its original has none of its names, and has an older change time. A removal moves that time, and nothing moves that of a covered folder. Every other folder gets a plain mark along with its attributes, so that a user's file in the copy of an empty folder raises no doubt.
+- `--former-mount` names a folder at which no mount is missing. Removing the copy was the only way on before, and would have meant copying a whole volume again.
+
+Letting any shared name or like file pass for the volume was rejected, since a job that runs without the mount makes the same folders again.
+
+**Its tests** are in `unmounted_test.go`, and each importing seed of `TestSeeds` now loses a mount.
+
+**Its cost,** by reasoning, is one read of two small tables, and one listing of both trees below a folder that has stopped being a mount. A volume or a btrfs subvolume that is removed on purpose takes the flag once.
+
+**What no fix can reach.** Mounting and unmounting change nothing in a folder. So take a volume that no import has seen and no table lists, whose bare folder is gone or newer than the copy.
+Both trees are then exactly as after `mv show ../elsewhere; mkdir show`, which must be copied. Refusing that too would fail every pass over a tree whose caches are cleared in that way. `TestAMissingMountThatNoImportHasSeenKeepsItsCopy` stays marked for this.

@@ -11,3 +11,5 @@
 **Tests.** `transfer.TestACopyWaitsForAWriteThatIsUnderWay` and `TestAFileThatIsMappedForWritingIsComparedAgain`.
 
 **Cost.** Each file that is read takes three more system calls. The lease lasts between two of them, and an open for writing with `O_NONBLOCK` fails meanwhile: 31 of 1.4 million did, in a loop on one file beside 60 imports of it. A mapping goes unseen if it is on another machine, or if the user is neither root nor the file's owner.
+
+The fix of [I25](I25-an-import-refuses-a-writer.md) has since replaced the lease.

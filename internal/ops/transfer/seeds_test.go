@@ -169,7 +169,10 @@ func (p *play) loseMount() {
 		p.must(os.RemoveAll(bare))
 	}
 	p.must(os.WriteFile(p.local("old/not empty"), nil, 0o644))
-	p.in(deleting, point)
+	o := newOutcome(deleting)
+	p.must(p.start(p.ctx, o))
+	maps.DeleteFunc(o.failed, func(file string, _ error) bool { return file != point && isWithin(point, file) }) // These may have to stay closed.
+	p.wantFailures(o, nil, []string{point})
 	after := p.target.picture()
 	for file, old := range before {
 		if isWithin(file, point) && after[file] != old {
