@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -57,7 +58,7 @@ func TestAMissingMountKeepsItsCopyUntilItIsCalledAFormerOne(t *testing.T) {
 			s.whileVolumeIsMounted(func() { s.in(plain) })
 			s.sh("rm junk; " + change)
 			s.must(newOutcome(s.listing("show/shot/frame")).Import(s.ctx, s.mover, s.user, s.local("old"), "/show"))
-			if o := s.in(deleting, "show"); !strings.Contains(o.failed["show"].Error(), `--former-mount "show"`) || o.Counts.Deleted.Load() != 1 {
+			if o := s.in(deleting, "show"); !strings.Contains(fmt.Sprint(o.failed["show"]), `--former-mount "show"`) || o.Counts.Deleted.Load() != 1 {
 				s.Errorf("after %q the changes are %q, and the failures %q", change, o.changed, o.failed)
 			}
 			s.stat("show/shot/frame")
