@@ -38,7 +38,7 @@ The newer ones came from Debian 13 and its backports: Samba 4.22 and 4.25, and G
 | [H7](bugs/H7-ganesha-ignores-acls.md): ACLs are ignored | none | **refuses** | fewer leaks |
 | [H8](bugs/H8-ganesha-refuses-read-locks.md): read locks fail | none | **cures** | in part, by its source |
 | [H22](bugs/H22-samba-removes-a-links-target.md): a link's target is removed | only unsafe ones | **refuses** | no |
-| [H29](bugs/H29-a-put-off-removal-is-judged-by-the-last-handle.md): the same, at another client's close | only unsafe ones | **refuses most** | no |
+| [H29](bugs/H29-a-put-off-removal-is-judged-by-the-last-handle.md): the same, at another client's close | only unsafe ones | **refuses** | no |
 
 ### How the mount knows them
 It reads `/proc/TID/exe`, at the few requests where the answer matters: a removal, a rename, a listing, and some rare cases of the others.

@@ -35,10 +35,14 @@ func withSamba(t *testing.T) (folder, *smbConn) {
 }
 
 // withGateway returns a worker, and a gateway to which any number of clients can connect.
-func withGateway(t *testing.T) (folder, smbclient) {
+func withGateway(t *testing.T) (folder, smbclient) { return withGatewayFor(t, "root") }
+
+// withGatewayFor has connectSMB act as a user, who may write to the top of the tree.
+func withGatewayFor(t *testing.T, user string) (folder, smbclient) {
 	need(t, "smbd", "smbpasswd", "smbclient")
 	mounts := devtest.Start(t, devcluster.Options{Mounts: 2}).Mounts()
-	return folder(mounts[0]), newMachine(t, strings.NewReplacer()).startSamba(mounts[1])
+	must(t, os.Chmod(mounts[0], 0o777))
+	return folder(mounts[0]), newMachine(t, strings.NewReplacer("guest account = root", "guest account = "+user)).startSamba(mounts[1])
 }
 
 // beside repeats a check until a worker has taken so many steps.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // forgetsLinks reports whether this Samba puts a target's path in the place of its link's.
@@ -72,12 +71,12 @@ func TestSambasPathsAreRememberedThroughACrashOfItsMount(t *testing.T) {
 	cluster, m := devtest.Start(t, devcluster.Options{Mounts: 2}), newMachine(t, strings.NewReplacer())
 	m.startSamba(cluster.Mounts()[1])
 	worker, artist := folder(cluster.Mounts()[0]), m.connectSMB()
-	must(t, errors.Join(worker.write("v1", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
+	must(t, errors.Join(os.Mkdir(worker.path("v1"), 0o755), worker.write("v1/x", "old"), worker.write("v2", "new"), os.Symlink("v1", worker.path("latest"))))
 	latest := artist.follow("latest", smbWhateverIsAllowed)
 	must(t, cluster.Fault(t.Context(), devcluster.Crash, "mount-1"))
 	must(t, errors.Join(os.Symlink("v2", worker.path("next")), worker.rename("next", "latest")))
-	t.Log("the removal gave", latest.remove())
-	must(t, errors.Join(worker.holds("v1", "old"), worker.holds("latest", "new")))
+	t.Log("the rename gave", latest.rename("final", true))
+	must(t, errors.Join(worker.holds("v1/x", "old"), worker.holds("latest", "new")))
 }
 
 func TestALinkThatSambaMakesIsOneForWorkers(t *testing.T) {
@@ -115,11 +114,18 @@ func TestSambaSparesALinksTargetThatIsAlsoOpenByItsName(t *testing.T) {
 	artist, other := gateway.on.connectSMB(), gateway.on.connectSMB()
 	must(t, errors.Join(worker.writeForked("v3"), os.Symlink("v3", worker.path("early")), os.Symlink("v3", worker.path("late"))))
 	must(t, other.open("v3", smbAll).close())
-	early, viewer := artist.follow("early", smbWhateverIsAllowed), other.open("v3", smbRead)
-	t.Log("the removal and the last close gave", early.remove(), viewer.close())
+	removeIfOpened := func(f smbFile, err error) error {
+		if err != nil {
+			return err
+		}
+		return f.remove()
+	}
+	early, err := artist.create("early", smbWhateverIsAllowed, smbExisting, 0)
+	viewer := other.open("v3", smbRead)
+	t.Log("the removal and the last close gave", removeIfOpened(early, err), viewer.close())
 	must(t, worker.holdsForked("v3"))
 	viewer = other.open("v3", smbRead)
-	t.Log("the removal and the last close gave", artist.follow("late", smbWhateverIsAllowed).remove(), viewer.close())
+	t.Log("the removal and the last close gave", removeIfOpened(artist.create("late", smbWhateverIsAllowed, smbExisting, 0)), viewer.close())
 	must(t, worker.holdsForked("v3"))
 	must(t, errors.Join(other.open("v3", smbWhateverIsAllowed).remove(), worker.lacks("v3")))
 }
@@ -140,7 +146,7 @@ func TestSambaRenamesAndRemovesAFileThatIsViewedThroughALink(t *testing.T) {
 }
 
 func TestSambaStillListsReadsAndWritesThroughALink(t *testing.T) {
-	worker, gateway := withGateway(t)
+	worker, gateway := withGatewayFor(t, "nobody")
 	artist := gateway.on.connectSMB()
 	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.writeForked("pub/v3")))
 	must(t, errors.Join(os.Symlink("pub/v3", worker.path("latest")), os.Symlink("pub", worker.path("way"))))
@@ -156,41 +162,84 @@ func TestSambaStillListsReadsAndWritesThroughALink(t *testing.T) {
 			t.Errorf("%s is not listed: %v", link, err)
 		}
 	}
+	must(t, os.Chmod(worker.path("pub/v3"), 0o666))
 	must(t, errors.Join(artist.follow("latest", smbAll&^smbDelete).writeAt("new", 0), worker.holds("pub/v3", "new/v3")))
+	f, err := artist.create("latest", smbAll&^smbDelete, smbOverwritten, 0)
+	must(t, err)
+	must(t, errors.Join(f.writeAt("newer", 0), worker.holds("pub/v3", "newer")))
+
+	must(t, errors.Join(os.Mkdir(worker.path("empty"), 0), os.Chmod(worker.path("empty"), 0o777), os.Symlink("empty", worker.path("next"))))
+	artist.follow("next", smbRead)
+	_, err = artist.create("next/frame", smbAll, smbNew, 0)
+	must(t, errors.Join(err, os.Chmod(worker.path("pub/v3"), 0o600)))
+	if listing, err := gateway.on.run("", "smbclient", "//127.0.0.1/shoal", "-s", gateway.settings, "-U%", "-c", "ls"); !strings.Contains(listing, "latest") {
+		t.Errorf("a link to an unreadable file is not in %q: %v", listing, err)
+	}
 }
 
 func TestSambaSparesALinksTargetThatAnotherClientMayRemove(t *testing.T) {
-	if forgetsLinks(t) {
-		knownbug.Open(t, "H29", errLost.Error())
+	for user, modes := range map[string][]os.FileMode{"root": {0o644, 0o777 | os.ModeDir}, "nobody": {0o600, 0o644, 0o666, 0o777, 0o777 | os.ModeDir}} {
+		worker, gateway := withGatewayFor(t, user)
+		editor, artist := gateway.on.connectSMB(), gateway.on.connectSMB()
+		for _, mode := range modes {
+			for _, access := range []uint32{smbDelete, smbWhateverIsAllowed, smbEveryRight} {
+				must(t, errors.Join(os.RemoveAll(worker.path("v3")), os.RemoveAll(worker.path("latest")), os.Symlink("v3", worker.path("latest"))))
+				if mode.IsDir() {
+					must(t, os.Mkdir(worker.path("v3"), 0))
+				} else {
+					must(t, worker.write("v3", "texture"))
+				}
+				must(t, os.Chmod(worker.path("v3"), mode))
+				edited := editor.open("v3", smbDelete)
+				f, err := artist.create("latest", access, smbExisting, 0)
+				if err == nil {
+					if f.rename("final", false) == nil {
+						must(t, f.rename("latest", false))
+					}
+					err = errors.Join(f.set(smbDisposition, []byte{1}), f.close())
+				}
+				must(t, edited.close())
+				if worker.lacks("v3") == nil || err == nil && worker.lacks("latest") != nil {
+					t.Errorf("%s's removal of a link to %v with the rights %#x gave %v, and changed its target or nothing", user, mode, access, err)
+				}
+			}
+		}
 	}
-	worker, gateway := withGateway(t)
-	must(t, errors.Join(worker.write("v3", "texture"), os.Symlink("v3", worker.path("latest"))))
-	editor := gateway.on.connectSMB().open("v3", smbAll)
-	t.Log("the removal and the last close gave", gateway.on.connectSMB().follow("latest", smbWhateverIsAllowed).remove(), editor.close())
-	must(t, worker.holds("v3", "texture"))
 }
 
 func TestSambaRemovesAFileAfterALookThroughALink(t *testing.T) {
-	if forgetsLinks(t) {
-		knownbug.Open(t, "H29", "v3 is not gone")
-	}
 	worker, gateway := withGateway(t)
 	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.write("pub/v3", "texture"), os.Symlink("pub/v3", worker.path("latest"))))
 	viewer := gateway.on.connectSMB().open("pub/v3", smbRead)
 	must(t, gateway.on.connectSMB().follow("latest", smbRead).close())
 	must(t, gateway.on.connectSMB().follow("pub/v3", smbWhateverIsAllowed).remove())
 	must(t, errors.Join(viewer.close(), worker.lacks("pub/v3")))
+
+	must(t, os.Mkdir(worker.path("pub/v3"), 0o755))
+	viewer = gateway.on.connectSMB().follow("latest", smbRead)
+	must(t, errors.Join(gateway.on.connectSMB().follow("pub/v3", smbWhateverIsAllowed).remove(), viewer.close(), worker.lacks("pub/v3")))
 }
 
 func TestSambaRemovesAStreamOfAFileThatIsViewedThroughALink(t *testing.T) {
-	knownbug.Open(t, "H29", "the stream is not gone")
-	const stream = "user.DosStream.s:$DATA"
+	const stream, finderInfo = "user.DosStream.s:$DATA", "user.org.netatalk.Metadata"
 	worker, artist := withSamba(t)
 	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.write("pub/v3", "texture"), os.Symlink("pub/v3", worker.path("latest"))))
-	must(t, unix.Setxattr(worker.path("pub/v3"), stream, []byte("x\x00"), 0))
-	view := artist.follow("latest", smbRead)
-	must(t, errors.Join(artist.follow("pub/v3:s", smbDelete).remove(), view.close()))
-	if _, err := unix.Getxattr(worker.path("pub/v3"), stream, nil); !errors.Is(err, unix.ENODATA) {
-		t.Error("the stream is not gone, and reading it gave", err)
+	names := []string{"pub/v3:s"}
+	if !forgetsLinks(t) {
+		names = append(names, "latest:s")
 	}
+	for _, name := range names {
+		must(t, unix.Setxattr(worker.path("pub/v3"), stream, []byte("x\x00"), 0))
+		view := artist.follow("latest", smbRead)
+		must(t, errors.Join(artist.follow(name, smbDelete).remove(), view.close()))
+		if _, err := unix.Getxattr(worker.path("pub/v3"), stream, nil); !errors.Is(err, unix.ENODATA) {
+			t.Error(name, "is not gone, and reading it gave", err)
+		}
+	}
+
+	f, err := artist.create("pub/v3:AFP_AfpInfo", smbAll, smbAnyway, 0)
+	must(t, err)
+	must(t, errors.Join(f.writeAt(string(pack(little, []byte("AFP\x00\x00\x00\x01\x00"), [8]byte{}, []byte("TEXT"), [40]byte{})), 0), f.close()))
+	_, err = unix.Getxattr(worker.path("pub/v3"), finderInfo, nil)
+	must(t, errors.Join(err, artist.remove("pub/v3"), worker.lacks("pub/v3")))
 }

@@ -167,7 +167,7 @@ func (m *machine) startSamba(mount string) smbclient {
 	for _, setting := range []string{"private dir", "lock directory", "state directory", "cache directory", "pid directory", "ncalrpc dir"} {
 		state += setting + " = " + m.dir + "/samba\n"
 	}
-	must(m.t, os.MkdirAll(m.dir+"/samba", 0o755))
+	must(m.t, errors.Join(os.MkdirAll(m.dir+"/samba", 0o755), os.Chmod(m.dir, 0o755))) // Its processes look for each other as their users.
 	settings := m.install("smb.conf", sambaSettings+state, mount)
 	m.mustRun(strings.Repeat(password+"\n", 2), "smbpasswd", "-c", settings, "-s", "-a", "root")
 	// smbd would take a closed standard input for the order to exit.

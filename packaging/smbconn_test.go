@@ -1,6 +1,7 @@
 package packaging_test
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -61,11 +62,11 @@ const (
 	smbRead, smbAll, smbDelete         uint32 = 0x120089, 0x13019f, 0x10080
 	smbShared, smbExclusive, smbUnlock uint32 = 0x11, 0x12, 4
 
-	smbExisting, smbNew, smbNoFollow uint32 = 1, 2, 0x200000
+	smbExisting, smbNew, smbAnyway, smbOverwritten, smbNoFollow uint32 = 1, 2, 3, 5, 0x200000
 
-	smbWhateverIsAllowed uint32 = 0x2000000
+	smbWhateverIsAllowed, smbEveryRight uint32 = 0x2000000, 0x10000000
 
-	smbHeader = 64
+	smbHeader, smbDisposition = 64, 13
 )
 
 var little = binary.LittleEndian
@@ -77,7 +78,8 @@ func wide(path string) []byte {
 func (m *machine) connectSMB() *smbConn {
 	const negotiate, setUpSession, connectTree, ntlmFlags = 0, 1, 3, uint32(0x80a05)
 	c := &smbConn{t: m.t, conn: m.dial(0, 445)}
-	_, err := c.call(negotiate, []uint16{36, 1, 1}, [30]byte{}, uint16(0x210))
+	workstation := []byte(rand.Text())[:16] // Samba gives all the connections of one to a single process.
+	_, err := c.call(negotiate, []uint16{36, 1, 1}, [6]byte{}, workstation, [8]byte{}, uint16(0x210))
 	must(m.t, err)
 	for _, token := range [][]byte{pack(little, uint32(1), ntlmFlags, [16]byte{}), pack(little, uint32(3), [48]byte{}, ntlmFlags)} {
 		token = append([]byte("NTLMSSP\x00"), token...)
@@ -147,8 +149,7 @@ func (c *smbConn) remove(path string) error {
 }
 
 func (f smbFile) remove() error {
-	const disposition = 13
-	must(f.t, f.set(disposition, []byte{1}))
+	must(f.t, f.set(smbDisposition, []byte{1}))
 	return f.close()
 }
 

@@ -18,7 +18,7 @@ A trace of Samba's calls then showed more. A rename onto a link replaced its tar
 **Fix.** Just these releases still have the link open when they look its target up. The mount sees that, and refuses to remove, move or replace the file for as long as a descriptor that came this way is open (`mount/sambaroutes.go`). The notes are in the ledger, so they outlast a crash.
 It does not remove the link in the file's place, since it cannot tell which of two handles a call is for.
 
-**Cost.** Such a call gets "access denied". So did a change of the target while the same workstation had that open through the link, until [H29](H29-a-put-off-removal-is-judged-by-the-last-handle.md)'s fix. A mount that serves Samba lets the kernel keep no name, so each step of a path is a request. A name that the kernel had from before Samba's first look-up can go unseen until the kernel drops it.
+**Cost.** Such a call gets "access denied". [H29](H29-a-put-off-removal-is-judged-by-the-last-handle.md)'s fix has since moved most of these refusals to the open. A mount that serves Samba lets the kernel keep no name, so each step of a path is a request. A name that the kernel had from before Samba's first look-up can go unseen until the kernel drops it.
 Each thread's first look-up on any mount reads one link in `/proc`. Samba's look-up of a link's target reads all its descriptors. These are counts, and were not timed.
 
 **Tests.** `packaging.TestSambaSparesTheTargetOfALinkThatItsClientChanges` and `TestSambasPathsAreRememberedThroughACrashOfItsMount`. Both failed without the fix on 4.17 and on 4.25. The first once accepted any refusal, and now names the answer of each release. `TestSambaRemovesALinkAndNotItsTarget` runs the first case with `smbclient`. Run them with each new release of Samba, since the open link is an accident of its source.

@@ -217,6 +217,12 @@ func (fs *fileSystem) answer(r *request) error {
 		if err := fs.acls.refuseToGanesha(r, new(n.lastAttr())); err != nil {
 			return err
 		}
+		if err := fs.checkSambaRights(r, n); err != nil {
+			return err
+		}
+	}
+	if r.Op() == fusedev.Getxattr && fs.looksReadOnly(r, n.ino) {
+		return replyReadOnly(r)
 	}
 	err := operations[r.Op()](fs, r, n)
 	if errors.Is(err, unix.ESTALE) {

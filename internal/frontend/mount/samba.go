@@ -85,9 +85,15 @@ func (c *sambaCall) openAt(at place) (files []ident.Ino) {
 	return files
 }
 
-// isMisledTo reports whether Samba may take a file for the symbolic link that its client has named.
-func (c *sambaCall) isMisledTo(ino ident.Ino) bool {
-	return slices.ContainsFunc(c.routes, func(r routeRecord) bool { return r.Ino == ino && r.Misled })
+// uses reports whether a descriptor may have come to a file by a kind of route.
+func (c *sambaCall) uses(ino ident.Ino, kind func(routeRecord) bool) bool {
+	return c != nil && slices.ContainsFunc(c.routes, func(r routeRecord) bool { return r.Ino == ino && kind(r) })
+}
+
+// mayMoveLinkTo reports whether a rename may be meant for a symbolic link, since a handle through one may have all rights.
+func (c *sambaCall) mayMoveLinkTo(ino ident.Ino, isDir bool) bool {
+	isRename := c.r.Op() == fusedev.Rename || c.r.Op() == fusedev.Rename2
+	return isRename && (isDir && c.uses(ino, routeRecord.isMisled) || c.uses(ino, routeRecord.isBarred))
 }
 
 // meantAt finds the file that a removal or a rename means among Samba's descriptors. If those leave a doubt, it chooses so that
@@ -111,7 +117,7 @@ func (c *sambaCall) meantAt(at place) (meantFile, error) {
 	}
 	meant := meantFile{at.dir.ino, true, unix.ENOENT} // No folder has a name in itself.
 	switch {
-	case c.mayMeanLinkTo(found.Ino):
+	case c.mayMoveLinkTo(found.Ino, found.Type == unix.S_IFDIR):
 		meant.answer = unix.EACCES
 	case slices.Contains(open, found.Ino), open == nil && found.Type == unix.S_IFLNK:
 		if open == nil { // Before 4.22, Samba opens only what a link leads to.
@@ -163,7 +169,7 @@ func (c *sambaCall) checkTarget(moved ident.Ino, to place) error {
 	isElsewhere := func(f thread.OpenFile) bool {
 		return f.IsLink && f.IsNamed(to.name) && f.Ino != uint64(moved) && f.Ino != uint64(found.Ino) && len(descriptorsOf(c.open, ident.Ino(f.Ino))) > 1
 	}
-	if found.Ino != moved && c.isMisledTo(found.Ino) || slices.ContainsFunc(c.open, isElsewhere) {
+	if found.Ino != moved && c.uses(found.Ino, routeRecord.isMisled) || slices.ContainsFunc(c.open, isElsewhere) {
 		return unix.EACCES
 	}
 	return nil
@@ -194,7 +200,7 @@ func (ns *names) checkMeantLink(r *request, ino ident.Ino) error {
 }
 
 // checkMeantStream keeps the streams of a file that meantAt would spare. Samba removes those first, and opens the name anew for
-// each. To remove a stream that its client has named, it uses that stream's own descriptor.
+// each. To remove a stream that its client has named, it uses that stream's own descriptor, whose open has read the DOS attributes.
 func (ns *names) checkMeantStream(r *request, n *node, xattr string) error {
 	if !strings.HasPrefix(xattr, "user.DosStream") && xattr != "user.org.netatalk.Metadata" {
 		return nil
@@ -203,11 +209,7 @@ func (ns *names) checkMeantStream(r *request, n *node, xattr string) error {
 	if c == nil {
 		return nil
 	}
-	reopensLink := func(r routeRecord) bool {
-		return r.Ino == n.ino && (r.Link != 0 || r.Marks&openedThroughLink != 0) && len(descriptorsOf(c.open, r.Ino))+len(descriptorsOf(c.open, r.Link)) > 1
-	}
-	isMeant := c.hasMark(n.ino, openedThroughLink) && c.hasMark(n.ino, openedToRemove)
-	if c.sharesPath(n.ino) || !isMeant && slices.ContainsFunc(c.routes, reopensLink) {
+	if o := ns.trailOf(r.Thread()).routes.openOf(n.ino); o.dosReads == 0 && (o.followed || c.sharesPath(n.ino)) {
 		return unix.EBUSY
 	}
 	return nil

@@ -1,42 +1,38 @@
 package mount
 
 import (
-	"slices"
-
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// Samba confirms a removal at once, and makes it at the file's last close, in whichever process that is. So the mount judges the
-// open that asks for the right to remove or rename. Only for that does Samba open the file a second time and list its extended
-// attributes before it reads any, and the open fails if that does (open_streams_for_delete).
+// Samba confirms a removal at once, and makes it at the file's last close, in whichever process that is. By then nothing says
+// which handle has asked. So a handle that Samba has come to through a symbolic link never gets that far, and every removal
+// that does is meant for the name that it has. This file knows each way in which a client can get the right to remove.
 
-// openMarks says how any of Samba's processes has opened a file since the last time that none had it open.
-type openMarks uint8
+const dosAttributes = "user.DOSATTRIB"
 
-const (
-	openedThroughLink openMarks = 1 << iota
-	openedToRemove              // by its own name
-)
-
-// sambaOpen lasts from a look-up of a file until the process next reads or lists that file's extended attributes.
+// sambaOpen is what a process has done to a file since it last looked that up.
 type sambaOpen struct {
-	misled bool
-	again  bool // there has been more than one look-up
-	before int  // the fewest descriptors that the file had at any, or zero if no link has led to it
+	followed bool // it has just read a link that may lead there
+	misled   bool // and still has that open
+	again    bool // it has looked more than once, and done nothing else
+	before   int  // the fewest descriptors that the file had at any of those, if misled
+	examined bool // it has read or listed extended attributes
+	dosReads int
 }
 
 // beginOpen follows each look-up. It needs rs.mu.
-func (rs *routes) beginOpen(ino ident.Ino, misled bool, open func() []thread.OpenFile) {
-	o := sambaOpen{misled: misled}
-	if slices.ContainsFunc(rs.to[ino], func(r *route) bool { return r.Misled || r.Marks&openedThroughLink != 0 }) {
+func (rs *routes) beginOpen(ino ident.Ino, o sambaOpen, open func() []thread.OpenFile) {
+	if o.misled {
 		o.before = len(descriptorsOf(open(), ino))
-	}
-	if earlier, ok := rs.opening[ino]; ok && earlier.misled == misled {
-		o.again, o.before = true, min(o.before, earlier.before)
+		if earlier := rs.opening[ino]; earlier.misled && !earlier.examined {
+			o.again, o.before = true, min(o.before, earlier.before)
+		}
 	}
 	if rs.opening == nil {
 		rs.opening = map[ident.Ino]sambaOpen{}
@@ -44,77 +40,96 @@ func (rs *routes) beginOpen(ino ident.Ino, misled bool, open func() []thread.Ope
 	rs.opening[ino] = o
 }
 
-func (rs *routes) endOpen(ino ident.Ino) (sambaOpen, bool) {
+func (rs *routes) openOf(ino ident.Ino) sambaOpen {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	o, ok := rs.opening[ino]
-	delete(rs.opening, ino)
-	return o, ok
+	return rs.opening[ino]
 }
 
-// checkSambaOpen comes before extended attributes are read or listed. It refuses the right to remove a link's target in the
-// link's place.
+// examine returns the state that it has changed.
+func (rs *routes) examine(ino ident.Ino, xattr string) sambaOpen {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	before, ok := rs.opening[ino]
+	if after := before; ok {
+		if after.examined = true; xattr == dosAttributes {
+			after.dosReads++
+			rs.following = false
+		}
+		rs.opening[ino] = after
+	}
+	return before
+}
+
+// checkSambaOpen comes before extended attributes are read or listed. It refuses a client that names the right to remove. Only
+// for that does Samba open the file a second time and list them before it reads any (open_streams_for_delete).
 func (ns *names) checkSambaOpen(r *request, ino ident.Ino) error {
 	if !ns.servesSamba.Load() {
 		return nil
 	}
-	o, ok := ns.trailOf(r.Thread()).routes.endOpen(ino)
-	if !ok {
-		return nil
-	}
-	var marks openMarks
-	if o.misled {
-		marks = openedThroughLink
-	}
-	if o.again && r.Op() == fusedev.Listxattr {
+	if o := ns.trailOf(r.Thread()).routes.examine(ino, xattrOf(r)); o.again && !o.examined && r.Op() == fusedev.Listxattr {
 		if c := ns.sambaCallOf(r); c != nil && len(descriptorsOf(c.open, ino)) >= o.before+2 {
-			marks |= openedToRemove
+			return unix.EACCES
 		}
 	}
-	if marks == openedThroughLink|openedToRemove {
-		return unix.EACCES
-	}
-	ns.spreadMarks(ino, marks)
 	return nil
 }
 
-// spreadMarks gives every route to a file some marks, and those of the routes that are in use.
-func (ns *names) spreadMarks(ino ident.Ino, marks openMarks) {
-	ns.eachRouteTo(ino, func(r *route) {
-		if r.Marks&^marks == 0 {
-			return
-		}
-		if open, _ := r.Thread.OpenOn(ns.conn.Device()); r.mayBeInUse(open) { // The process may have ended.
-			marks |= r.Marks
-		}
-	})
-	if marks == 0 {
-		return
+// checkSambaRights comes before an OPEN or an OPENDIR. It refuses a client that may have asked for all rights.
+func (ns *names) checkSambaRights(r *request, n *node) error {
+	if !ns.servesSamba.Load() {
+		return nil
 	}
-	ns.eachRouteTo(ino, func(r *route) {
-		r.Marks |= marks
-		r.record.Update(func(saved *routeRecord) { saved.Marks = r.Marks })
-	})
-}
-
-// eachRouteTo holds the lock of each route that it visits.
-func (ns *names) eachRouteTo(ino ident.Ino, visit func(*route)) {
-	for _, known := range ns.trails.Range {
-		t, _ := known.(*trail)
-		t.routes.mu.Lock()
-		for _, r := range t.routes.to[ino] {
-			visit(r)
-		}
-		t.routes.mu.Unlock()
+	if n.isDir {
+		return ns.checkSambaEmptiness(r, n.ino)
 	}
+	o := ns.trailOf(r.Thread()).routes.openOf(n.ino)
+	in, _ := fusedev.Parse[fuse.OpenIn](r)
+	// MAXIMUM_ALLOWED reads the DOS attributes a second time, except for root (smbd_calculate_maximum_allowed_access_fsp).
+	// GENERIC_ALL looks like any open for reading and writing, but includes the right to run the file.
+	if o.misled && (o.dosReads > 1 || in.Flags&unix.O_ACCMODE == unix.O_RDWR && (r.Uid == 0 || n.lastAttr().Mode&0o111 != 0)) {
+		return unix.EACCES
+	}
+	return nil
 }
 
-func (c *sambaCall) hasMark(ino ident.Ino, mark openMarks) bool {
-	return slices.ContainsFunc(c.routes, func(r routeRecord) bool { return r.Ino == ino && r.Marks&mark != 0 })
+// checkSambaEmptiness keeps Samba from finding a folder empty, as it must before it confirms a removal. It opens the client's
+// descriptor anew for that (can_delete_directory_fsp).
+func (ns *names) checkSambaEmptiness(r *request, dir ident.Ino) error {
+	if !ns.isOpenBy(r, dir, routeRecord.isMisled) || !r.Thread().Reopens(r.Context()) {
+		return nil
+	}
+	page, err := ns.client.List(r.Context(), dir, 0, false)
+	if err == nil && len(page.Entries) == 0 && !page.More {
+		return unix.EACCES
+	}
+	return err
 }
 
-// mayMeanLinkTo reports whether a change of a file's name may be meant for a symbolic link. An open that asks for all rights, and
-// not for that one by name, looks like any other.
-func (c *sambaCall) mayMeanLinkTo(ino ident.Ino) bool {
-	return (c.isMisledTo(ino) || c.hasMark(ino, openedThroughLink)) && !c.hasMark(ino, openedToRemove)
+func isBarredFrom(r *request, attr *fsop.Attr) bool {
+	user := userOf(r)
+	return !attr.IsDir() && !user.May(attr, unix.R_OK) && !user.May(attr, unix.W_OK)
+}
+
+// looksReadOnly reports whether Samba must take a link's target for read-only, which it then does not remove. For a user who
+// may neither read nor write that, MAXIMUM_ALLOWED sends no OPEN.
+func (ns *names) looksReadOnly(r *request, ino ident.Ino) bool {
+	return ns.servesSamba.Load() && xattrOf(r) == dosAttributes && ns.isOpenBy(r, ino, routeRecord.isBarred)
+}
+
+func replyReadOnly(r *request) error {
+	in, _ := fusedev.Parse[fuse.GetXAttrIn](r)
+	return replySized(r, in.Size, []byte("0x1\x00"))
+}
+
+// xattrOf returns the name that a GETXATTR asks for, and none for a LISTXATTR.
+func xattrOf(r *request) string {
+	_, rest := fusedev.Parse[fuse.GetXAttrIn](r)
+	name, _ := fusedev.CutName(rest)
+	return name
+}
+
+// isOpenBy reports whether the caller is Samba, and may have a file open by a kind of route.
+func (ns *names) isOpenBy(r *request, ino ident.Ino, kind func(routeRecord) bool) bool {
+	return ns.servesSamba.Load() && ns.trailOf(r.Thread()).routes.has(ino, kind) && ns.sambaCallOf(r).uses(ino, kind)
 }

@@ -46,7 +46,7 @@ type routeRecord struct {
 	// Misled says that Samba has put the file's own path in the place of the link's. The releases that do so keep the link open
 	// until they have opened the file (filename_convert_dirfsp_rel).
 	Misled bool
-	Marks  openMarks
+	Barred bool // it is misled to a file that its user may neither read nor write
 }
 
 // named returns the inode that had the path.
@@ -57,10 +57,8 @@ func (r routeRecord) named() ident.Ino {
 	return r.Ino
 }
 
-func (r routeRecord) unmarked() routeRecord {
-	r.Marks = 0
-	return r
-}
+func (r routeRecord) isMisled() bool { return r.Misled }
+func (r routeRecord) isBarred() bool { return r.Barred }
 
 // route is one way by which a process has come to a file.
 type route struct {
@@ -94,7 +92,8 @@ type routes struct {
 	inUse int // how many files were left by the last pruning
 	links []seenLink
 
-	opening map[ident.Ino]sambaOpen
+	following bool // it has seen a link, and has read no DOS attributes since, as each open by a client does
+	opening   map[ident.Ino]sambaOpen
 }
 
 // noteRoute comes before a reply that gives the caller an inode at a place.
@@ -126,21 +125,22 @@ func (ns *names) noteRoute(r *request, t *trail, at place, inode *fsop.Inode) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.take(ns.state.ledger, direct, open)
-	var misled bool
+	var o sambaOpen
 	for _, l := range rs.links {
 		if !isLink && l.mayLeadTo(at.name, inode.IsDir()) {
 			// The link may have been replaced after Samba opened it, and before Samba read it.
 			held := slices.ContainsFunc(rs.links, func(o seenLink) bool { return o.path == l.path && descriptorsOf(open(), o.ino) != nil })
-			rs.take(ns.state.ledger, routeRecord{t.caller, inode.Ino, l.path, l.ino, held, 0}, open)
-			misled = misled || held
+			rs.take(ns.state.ledger, routeRecord{t.caller, inode.Ino, l.path, l.ino, held, held && isBarredFrom(r, &inode.Attr)}, open)
+			o.followed, o.misled = rs.following, o.misled || held
 		}
 	}
-	rs.beginOpen(inode.Ino, misled, open)
+	rs.beginOpen(inode.Ino, o, open)
 }
 
 func (rs *routes) sawLink(ino ident.Ino, at pathHash, target string) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	rs.following = true
 	others := slices.DeleteFunc(rs.links, func(l seenLink) bool { return l.ino == ino })
 	for i := range others {
 		if others[i].path == at {
@@ -177,7 +177,7 @@ func (rs *routes) take(l *ledger.Ledger, taken routeRecord, open func() []thread
 		older = descriptorsOf(open(), taken.Ino)
 	}
 	for _, known := range rs.to[taken.Ino] {
-		if known.unmarked() == taken {
+		if known.routeRecord == taken {
 			known.older = slices.DeleteFunc(known.older, func(number int) bool { return !slices.Contains(older, number) })
 			return
 		}
@@ -240,6 +240,13 @@ func (rs *routes) of(open []thread.OpenFile) (taken []routeRecord) {
 		}
 	}
 	return taken
+}
+
+// has reads no descriptors, so it may count a route that is no longer in use.
+func (rs *routes) has(ino ident.Ino, kind func(routeRecord) bool) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return slices.ContainsFunc(rs.to[ino], func(r *route) bool { return kind(r.routeRecord) })
 }
 
 // reroute follows a rename by Samba, which tells all its processes of the new path.

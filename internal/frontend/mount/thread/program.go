@@ -82,3 +82,18 @@ func (id ID) LooksWhereItLists(ctx context.Context) bool {
 	info, _ := id.read(fmt.Sprint("fdinfo/", int32(call.args[0])))
 	return number(field(info, "pos"), 10) != 0
 }
+
+// Reopens reports whether a thread that waits for a reply is known to be opening anew what it has open, and not only as a path.
+func (id ID) Reopens(ctx context.Context) bool {
+	call, err := id.AwaitCall(ctx)
+	if err != nil {
+		return false
+	}
+	for _, name := range id.Paths(call) {
+		if fd, ok := strings.CutPrefix(name, "/proc/self/fd/"); ok {
+			info, err := id.read("fdinfo/" + fd)
+			return err == nil && number(field(info, "flags"), 8)&unix.O_PATH == 0
+		}
+	}
+	return false
+}
