@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -64,7 +65,11 @@ func protectFolder(dir string, how protection) error {
 		return nil
 	}
 	names, err := folder.Readdirnames(1)
-	switch empty := errors.Is(err, io.EOF); {
+	if isVolume && slices.Contains(names, "lost+found") { // mkfs makes that, and no job uses it.
+		names, err = folder.Readdirnames(1)
+	}
+	empty := errors.Is(err, io.EOF)
+	switch {
 	case !empty && isVolume: // Its files are no leftovers, and may be in use by another path.
 		return errors.Join(err, errHasVolume)
 	case !empty && how == byDefault:
@@ -76,6 +81,8 @@ func protectFolder(dir string, how protection) error {
 	}
 	if err := makeImmutable(folder); err != nil {
 		return errors.Join(err, makeReadOnly(folder))
+	} else if empty && isVolume {
+		return nil
 	}
 	return protectLeftovers(folder)
 }

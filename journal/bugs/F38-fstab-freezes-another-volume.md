@@ -11,3 +11,5 @@
 **Cost.** 0.4.0 mounted over such a volume, though its manual said that `mount` fails.
 
 **Test.** `cli.TestScripts/fstab`, seen to fail without the fix.
+
+**That fix also refused a new volume,** as a tester, a model, noticed, since `mkfs` leaves `lost+found` there. That name no longer counts on a volume. The same script tests it.

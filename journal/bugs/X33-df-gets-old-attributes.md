@@ -1,5 +1,7 @@
 # X33: on a cut-off worker, a program named `df` got the root's old attributes
 
+**Open** only as a wait, for a copy of `df` on a network file system.
+
 **Found by** a reviewer of the documents, a model.
 
 **How it showed.** `stat` under the name `df` showed the root's mode from before another worker's `chmod`.
@@ -15,6 +17,14 @@ The test of that found an older fault. `df` hung if the root had changed just be
 
 To refuse the request would need no such list. But by our reading, `df PATH` gives up on a path that it cannot examine.
 
-**Cost.** The mount reads the file of such a copy for each of its requests about the root. A copy that lies in a FUSE mount and outside `bin` waits on a cut-off worker, as does one that a mount without root may not trace. Only GNU's was tried.
+**Cost.** The mount reads the file of such a copy for each of its requests about the root. A copy that lies in a FUSE or network mount and outside `bin` waits on a cut-off worker, as does one that a mount without root may not trace. Only GNU's was tried.
 
 **Test.** `mount.TestAProgramNamedDFGetsNoOldAttributesInACut`, which failed before. `cli`'s script `projects` shows that the real `df` still returns.
+
+## The look at the program could hang
+
+A tester, a model, noticed that the mount called `statfs` on the program's file system, which asks that one's server. It now finds the type in the caller's table of mounts, and reads only a local file.
+`mount.TestTheLookAtAProgramNamedDFAsksNoServer` was seen to fail without that.
+
+Two ways to know a copy elsewhere were reasoned, and not built. A read with a time limit leaves a thread waiting for another FUSE server, and a serving process cannot end or be replaced until that answers. The file's size alone is a guess.
+`TestACopyOfDFInAnotherMountReturnsInACut` is marked as expected to fail.

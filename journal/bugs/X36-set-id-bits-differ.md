@@ -1,4 +1,4 @@
-# X36: two changes treat set-id bits otherwise than a local disk does (open)
+# X36: some changes treat set-id bits otherwise than a local disk does (open)
 
 **Found by** a tester of the mount, a model. A fixer, a model, repeated both beside tmpfs.
 
@@ -19,8 +19,30 @@ An unseen `fallocate` likewise sends the very SETATTR of `chown(-1, -1)`. There 
 **Test.** `mount.TestAFileWithCapabilitiesLosesItsSetIDBitsAsOnADisk` and `TestAWriteByAStrangerClearsASetGIDBitThatAnotherMountHasSet` fail without the fixes. `TestAnUnseenWriteByAMemberKeepsTheSetGIDBit` failed with the attempt.
 `TestAnUnseenWriteByAStrangerClearsTheSetGIDBit` is marked as expected to fail.
 
-## A fourth case, open
+## A stranger's `chown(-1, -1)`
 
-A tester of the fixes, a model, found that `fchown(-1, -1)` of a set-id file succeeds for a user who does not own it, and removes its capabilities. A disk gives EPERM, and keeps them.
-By reading, `fuse_setattr` in `fs/fuse/dir.c` drops the change of mode that would have needed the owner. Where it sees the call, the mount could refuse both requests. There was no time to try that.
-`TestAStrangersEmptyChownOfASetIDFileIsRefused` is marked as expected to fail.
+A tester of the fixes, a model, found that it succeeds on a set-id file, and removes the file's capabilities. A disk gives EPERM, and keeps them.
+`fuse_setattr` in `fs/fuse/dir.c` drops the change of mode that would have needed the owner.
+
+**Fix.** The mount makes that check itself, both at the removal of the capabilities and at the SETATTR (`frontend/mount/setid.go`). That also stops a caller that has only `CAP_CHOWN`.
+An unseen empty SETATTR is a `chown` if nobody has the file open for writing on that mount, so it is refused too.
+
+The mount now asks whether a call is a `chown`, where it asked whether it was one of two others. So root's `fallocate` through io_uring keeps the bits too.
+
+**Cost.** One look at the attributes for such a call. That was reasoned, and not timed.
+
+**Tests.** `TestAnEmptyChownAgreesWithALocalDisk`, `TestCapabilitiesAndSetIDBitsAgreeWithALocalDisk` and `TestAFileWithCapabilitiesLosesItsSetIDBitsAsOnADisk` were seen to fail without the fix.
+
+## Why no fix of the rest is exact
+
+We logged the requests of callers outside the PID namespace on Linux 7.3. A disk treats the two calls of each row differently.
+
+| One call | The other | Their requests |
+| --- | --- | --- |
+| A member's write | A stranger's | One WRITE, with the same ids and body |
+| Root's `fallocate` | That of root without `CAP_FSETID` | Five, with the same ids and bodies |
+| A stranger's `chown(-1, -1)`, up to its refusal | `removexattr` with `CAP_SETFCAP` | The same REMOVEXATTR |
+| That `chown` beside a writer | A stranger's `fallocate`, up to its FALLOCATE | The same REMOVEXATTR and SETATTR |
+
+The last two rows differ only by one GETXATTR before those, which any program may send.
+`TestRootsUnseenFallocateKeepsTheSetIDBits` and `TestAnUnseenChownThatIsRefusedKeepsCapabilities` are marked as expected to fail.

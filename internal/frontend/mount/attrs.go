@@ -396,8 +396,9 @@ func (fs *fileSystem) changeAttr(r *request, n *node) (fsop.Attr, error) {
 		}
 	}
 	user := setterOf(r, n, &op)
-	if op == (fsop.SetAttr{Ino: n.ino}) && user.KeepsSetID() && r.Thread().ChangesBytes(r.Context()) {
-		// The kernel follows its removal of capabilities with the request of chown(-1, -1), which would clear the set-id bits.
+	if idle, err := fs.judgeChown(r, n, &user, &op); err != nil {
+		return fsop.Attr{}, err
+	} else if idle {
 		set = func(ctx context.Context, _ fsop.User, _ fsop.SetAttr) (fsop.Attr, error) {
 			attr, _, err := fs.statAttr(ctx, n.ino)
 			return attr, err

@@ -65,8 +65,8 @@ func TestWithoutItsRuleAnUnseenAppendThatIsOvertakenOverwrites(t *testing.T) {
 	a.wantContent("log", "oldOWN")
 }
 
-func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T) {
-	needRoot(t)
+// beforeFinalizing is twoMounts on a cluster of its own that has an earlier level. The second mount is of a kind.
+func beforeFinalizing(t *testing.T, at level.Level, kind string, omitted ...*rule.Rule) (a, b folder) {
 	needCluster(t)
 	dir := func() string {
 		dir, err := os.MkdirTemp(scratch, "previous-")
@@ -74,12 +74,17 @@ func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T)
 		return dir
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir(), Binary: program, Nodes: 3, Shards: 2, DieWithCaller: true, Level: level.Oldest})
+	t.Cleanup(cancel)
+	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir(), Binary: program, Nodes: 3, Shards: 2, DieWithCaller: true, Level: at})
 	must(t, err)
 	t.Cleanup(func() { must(t, c.Abort()) })
 	credential := c.CredentialFile(creds.Client)
-	a, b := inNewFolder(t, startMountWith(t, c, dir(), credential), startChild(t, c, boxed, dir(), credential, []*rule.Rule{mount.RuleNoGates}))
+	return inNewFolder(t, startMountWith(t, c, dir(), credential), startChild(t, c, kind, dir(), credential, omitted))
+}
+
+func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T) {
+	needRoot(t)
+	a, b := beforeFinalizing(t, level.Oldest, boxed, mount.RuleNoGates)
 	wantOvertakenAppendRefused(a, b)
 	wantWholeUnseenRecords(a, b, "race", 0, 10, 50, func(file *os.File, record []byte) (int, error) { return appendByFlag(file, string(record)) })
 }

@@ -239,11 +239,20 @@ func (m *mounted) signal(t testing.TB, signal syscall.Signal) {
 	must(t, m.process.Process.Signal(signal))
 }
 
-// freeze returns once every thread of the mount has stopped.
+// freeze returns once every thread of the mount has stopped. One that waits for the mount's own answer cannot, so it is given that first.
 func (m *mounted) freeze(t testing.TB) {
 	t.Helper()
-	m.signal(t, unix.SIGSTOP)
-	must(t, unix.Waitid(unix.P_PID, m.process.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	for patience := time.Second; ; patience *= 2 {
+		m.signal(t, unix.SIGSTOP)
+		for start := time.Now(); time.Since(start) < patience; time.Sleep(time.Millisecond) {
+			var stopped unix.Siginfo
+			if must(t, unix.Waitid(unix.P_PID, m.process.Process.Pid, &stopped, unix.WSTOPPED|unix.WNOHANG, nil)); stopped.Signo != 0 {
+				return
+			}
+		}
+		m.signal(t, unix.SIGCONT)
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 // folder is one test's folder, as one mount shows it.

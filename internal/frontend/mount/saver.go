@@ -75,9 +75,7 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 	if n.mu.Lock(); err != nil {
 		return false, err
 	}
-	if u.lease, u.taken, u.waited, u.savedAt = lease, 0, 0, 0; breakIsNoted {
-		u.savedAt = lease.AttrAtGrant().DataVersion
-	}
+	u.lease, u.taken, u.waited = lease, 0, 0
 	if s.fs.takeWriteLease(n, lease); !lease.AllowsUnsaved() {
 		s.fs.endWriteLease(n, lease)
 		return false, nil
@@ -87,6 +85,9 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 		s.files.Add(1)
 		u.unsavedRecord = unsavedRecord{Node: n.id}
 		u.record = unsavedRecords.Add(s.fs.state.ledger, u.unsavedRecord)
+	}
+	if u.SavedAt = 0; breakIsNoted {
+		u.SavedAt = lease.AttrAtGrant().DataVersion
 	}
 	return true, nil
 }
@@ -134,7 +135,7 @@ func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset ui
 	} else {
 		into.record.Update(func(saved *runRecord) { saved.Extent = into.Extent })
 	}
-	u.taken++
+	u.taken, u.ShortAt = u.taken+1, 0
 	s.noteWrite(n, into, length)
 	s.sendDue(n)
 	return n.inode.Attr, true, nil
@@ -151,6 +152,7 @@ func (s *saver) add(n *node, added *run) {
 func (s *saver) noteWrite(n *node, last *run, length uint64) {
 	u := &n.unsaved
 	u.Last, u.bytes, u.reach = last.last(), u.bytes+length, max(u.reach, last.end())
+	u.VersionsAfter = u.Last
 	u.save()
 	s.bytes.Add(int64(length))
 }
@@ -194,7 +196,7 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 		attr, err = lease.WriteNumbered(ctx, write, data)
 		n.mu.Lock()
 	}
-	shortAt := u.savedAt
+	shortAt := u.SavedAt
 	if err != nil && !u.Short && (shortAt == 0 || !lease.Superseded()) {
 		n.mu.Unlock()
 		shortAt = s.dataVersion(ctx, n)
@@ -230,7 +232,7 @@ func (s *saver) lose(n *node, refused *run, shortAt ident.Pos, err error) {
 	}
 	n.lost++
 	n.saveStores()
-	n.unsaved.Failure, n.unsaved.ShortAt, n.unsaved.ShortAfter = errno, shortAt, n.unsaved.Last
+	n.unsaved.Failure, n.unsaved.ShortAt = errno, shortAt
 	n.unsaved.save()
 	n.unsaved.Short = true
 	n.unsaved.save()
@@ -278,7 +280,7 @@ func (s *saver) checkWhole(ctx context.Context, n *node) error {
 	u := &n.unsaved
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if shortAt := u.ShortAt; u.Short && shortAt != 0 && u.ShortAfter == u.Last {
+	if shortAt := u.ShortAt; u.Short && shortAt != 0 {
 		n.mu.Unlock()
 		mended := s.fs.client.IsWrittenSince(ctx, fsop.FileVersion{Ino: n.ino, Version: shortAt})
 		if n.mu.Lock(); mended && u.ShortAt == shortAt {
@@ -353,6 +355,9 @@ func (s *saver) inherit() (files []*node) {
 	state := s.fs.state
 	for record, saved := range unsavedRecords.All(state.ledger) {
 		n := s.fs.node(saved.Node)
+		if saved.VersionsAfter != saved.Last {
+			saved.VersionsAfter, saved.ShortAt, saved.SavedAt = saved.Last, 0, 0
+		}
 		n.unsaved.unsavedRecord, n.unsaved.record, files = saved, record, append(files, n)
 		s.files.Add(1)
 	}

@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // startFrame opens a new file, and makes the writes that wait for their commits even with --save-on-close.
@@ -226,6 +228,38 @@ func TestAFileThatWasRewrittenBeforeItsWriterLearntOfALossIsRenamed(t *testing.T
 	b.restart()
 	must(t, b.rename("late", "late.exr"))
 	wantError(t, b.rename("short", "short.exr"), unix.EIO)
+}
+
+func TestAFileThatWasRewrittenBeforeASuccessorLearntOfALossIsRenamed(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	release := b.holdSaves()
+	frame, short := b.startFrame("frame", os.O_WRONLY), b.startFrame("short", os.O_WRONLY)
+	add(t, frame, "lost")
+	add(t, short, "lost")
+	var look errgroup.Group
+	look.Go(func() error { _, err := os.ReadFile(a.path("short")); return err })
+	a.write("frame", "again")
+	must(t, look.Wait())
+	must(t, unix.Kill(b.server, unix.SIGKILL))
+	release()
+	b.awaitServer(t)
+	wantError(t, frame.Close(), unix.EIO)
+	wantError(t, short.Close(), unix.EIO)
+	must(t, b.rename("frame", "frame.exr"))
+	b.wantContent("frame.exr", "again")
+	wantError(t, b.rename("short", "short.exr"), unix.EIO)
+}
+
+func TestAFileThatWasRewrittenBeforeALossWasKnownIsRenamedBeforeFinalizing(t *testing.T) {
+	knownbug.Open(t, "F33", "the rename's error is rename")
+	a, b := beforeFinalizing(t, level.Previous, "plain", mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	release := b.holdSaves()
+	frame := b.startFrame("frame", os.O_WRONLY)
+	add(t, frame, "lost")
+	a.write("frame", "again")
+	release()
+	wantError(t, frame.Close(), unix.EIO)
+	wantEqual(t, "the rename's error", os.Rename(b.path("frame"), b.path("frame.exr")), nil)
 }
 
 func TestUnsavedWritesOutliveTheServingProcess(t *testing.T) {

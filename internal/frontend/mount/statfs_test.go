@@ -5,13 +5,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestAProgramNamedDFGetsNoOldAttributesInACut(t *testing.T) {
@@ -38,4 +41,34 @@ func TestAProgramNamedDFGetsNoOldAttributesInACut(t *testing.T) {
 	time.Sleep(clock.LeaseTerm) // in which they must not be answered
 	f.fault(devcluster.Heal, "mount-1")
 	must(t, programs.Wait())
+}
+
+func TestTheLookAtAProgramNamedDFAsksNoServer(t *testing.T) {
+	a, _ := twoMounts(t)
+	must(t, exec.Command("cp", "/usr/bin/sleep", a.path("df")).Run())
+	df := exec.Command(a.path("df"), "600")
+	must(t, df.Start())
+	t.Cleanup(func() { _, _ = df.Process.Kill(), df.Wait() })
+	eventually(t, "the program has its name", func() bool { return thread.ID(df.Process.Pid).Name() == "df" })
+	a.freeze(t)
+	defer a.signal(t, syscall.SIGCONT)
+	verdict := make(chan bool, 1)
+	go func() { verdict <- thread.ID(df.Process.Pid).RunsUtility("df", "Mounted on") }()
+	select {
+	case isDF := <-verdict:
+		wantEqual(t, "whether it passes for df", isDF, false)
+	case <-time.After(20 * time.Second):
+		t.Error("the look waits for the frozen mount")
+	}
+}
+
+func TestACopyOfDFInAnotherMountReturnsInACut(t *testing.T) {
+	knownbug.Open(t, "X33", "signal: killed")
+	f := startFarm(t)
+	must(t, exec.Command("cp", "/usr/bin/df", f.a.path("df")).Run())
+	f.fault(devcluster.Cut, "mount-1")
+	must(t, os.Chmod(f.a.root, 0o711))
+	err := exec.Command("timeout", "-s", "KILL", "10", f.a.path("df"), f.b.root).Run()
+	f.fault(devcluster.Heal, "mount-1")
+	must(t, err)
 }

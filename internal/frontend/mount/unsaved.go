@@ -34,9 +34,12 @@ type unsavedRecord struct {
 	Failure syscall.Errno
 	// Short is set from such a loss until a later handle changes the file's bytes.
 	Short bool
-	// ShortAt is the version of the bytes that are Short. It counts only if ShortAfter is Last, since 0.4.0 sets neither.
-	ShortAfter requestTag
-	ShortAt    ident.Pos
+	// VersionsAfter is Last if the two versions count. 0.4.0 sets none of the three.
+	VersionsAfter requestTag
+	// ShortAt is the version of the bytes that are Short.
+	ShortAt ident.Pos
+	// SavedAt is the version of the bytes after this mount's last change. It is zero unless the owner would note a break of the lease.
+	SavedAt ident.Pos
 }
 
 // requestTag is the end of a request's number. It leaves room for a length in the same word.
@@ -82,8 +85,6 @@ type unsaved struct {
 	newest  uint64 // It is the number of the last request that this process has taken.
 	// outOfTurn is set from when a run has overtaken another until none is in flight.
 	outOfTurn bool
-	// savedAt is the version of the bytes after this process's last change. It is zero unless the owner would note a break of the lease.
-	savedAt ident.Pos
 
 	lease *fsclient.WriteLease // It is the last under which the owner has allowed such writes.
 	taken int                  // This many writes were taken under it.
@@ -104,8 +105,9 @@ func (u *unsaved) tail(r *request, offset, length uint64) *run {
 }
 
 func (u *unsaved) noteSaved(version ident.Pos) {
-	if u.savedAt != 0 {
-		u.savedAt = max(u.savedAt, version)
+	if u.record != nil && u.SavedAt != 0 && u.SavedAt < version {
+		u.SavedAt = version
+		u.save()
 	}
 }
 

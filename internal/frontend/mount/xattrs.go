@@ -60,6 +60,9 @@ func (fs *fileSystem) removexattr(r *request, n *node) error {
 	if err == nil {
 		err = fs.checkMeantStream(r, n, name)
 	}
+	if err == nil && name == capabilityXattr {
+		err = fs.checkRemovalOfCapabilities(r, n)
+	}
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,15 @@ func (u *User) InGroup(gid uint32) bool {
 // MaySetGID reports whether the user may leave the set-group-id bit on an inode.
 func (u *User) MaySetGID(a *Attr) bool { return u.InGroup(a.GID) || u.Can(CapSetID, a) }
 
+// SetIDLost returns the set-id bits that a file loses by the user's change of its owner or contents. A set-group-id bit that
+// lets nobody run the file stays for those who could have set it.
+func (u *User) SetIDLost(a *Attr) uint32 {
+	if a.Mode&syscall.S_IXGRP == 0 && u.MaySetGID(a) {
+		return a.Mode & syscall.S_ISUID
+	}
+	return a.Mode & (syscall.S_ISUID | syscall.S_ISGID)
+}
+
 // Owns reports whether the user may act as the inode's owner. The kernel's word does not count: it checks an owner
 // against the last that it was told, without asking again.
 func (u *User) Owns(a *Attr) bool {

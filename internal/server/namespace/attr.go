@@ -39,7 +39,7 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	// A change of nothing is what FUSE sends for chown(-1, -1).
 	chowns := set.UID != nil || set.GID != nil || *set == fsop.SetAttr{Ino: set.Ino} && user.Owns(&node.Attr)
 	if chowns && !node.IsDir() {
-		dropSetID(&node, user)
+		node.Mode &^= user.SetIDLost(&node.Attr)
 		if err := t.dropCapabilities(&node); err != nil {
 			return fsop.Attr{}, err
 		}
@@ -139,16 +139,7 @@ func mayWriteOpened(req *Request, a *fsop.Attr) error {
 	return regular(a)
 }
 
-// dropSetID follows a change of a file's owner or contents. A set-group-id bit that lets nobody run the file stays for those
-// who could have set it.
-func dropSetID(node *inode, user *fsop.User) {
-	node.Mode &^= syscall.S_ISUID
-	if node.Mode&syscall.S_IXGRP != 0 || !user.MaySetGID(&node.Attr) {
-		node.Mode &^= syscall.S_ISGID
-	}
-}
-
-// dropCapabilities follows such a change too, whoever makes it.
+// dropCapabilities follows a change of a file's owner or contents, whoever makes it.
 func (t *Txn) dropCapabilities(node *inode) error {
 	if !node.HasXattrs {
 		return nil

@@ -92,7 +92,7 @@ func (t *Txn) contentsChanged(node *inode, user *fsop.User) error {
 	t.touchData(node)
 	node.Short, node.Broken = false, 0
 	if !user.KeepsSetID() {
-		dropSetID(node, user)
+		node.Mode &^= user.SetIDLost(&node.Attr)
 	}
 	return t.dropCapabilities(node)
 }

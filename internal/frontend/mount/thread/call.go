@@ -115,10 +115,19 @@ func (id ID) TruncatesTo(ctx context.Context, device, ino, size uint64) bool {
 	return ok
 }
 
-// ChangesBytes reports whether a thread that waits for a reply is known to be in fallocate or copy_file_range.
-func (id ID) ChangesBytes(ctx context.Context) bool {
+var chownCalls = append([]uint64{unix.SYS_FCHOWN, unix.SYS_FCHOWNAT}, oldChownCalls...)
+
+// Chowns reports whether a thread that waits for a reply is in a form of chown, and whether that is known. io_uring has no such call.
+func (id ID) Chowns(ctx context.Context) (chowns, known bool) {
 	call, err := id.AwaitCall(ctx)
-	return err == nil && !call.narrow && (call.number == unix.SYS_FALLOCATE || call.number == unix.SYS_COPY_FILE_RANGE)
+	switch {
+	case err != nil:
+		state, _ := id.state()
+		return false, state.flags&flagIOWorker != 0
+	case slices.Contains(chownCalls, call.number&^x32Call):
+		return !call.narrow, !call.narrow
+	}
+	return call.narrow && slices.Contains(narrowChownCalls, call.number), true
 }
 
 // SpliceTarget returns a transfer with just the descriptor that is written to, if a thread's call is known to copy between two.

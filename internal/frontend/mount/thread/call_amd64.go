@@ -33,3 +33,8 @@ var oldDescriptorCalls = []uint64{unix.SYS_FUTIMESAT}
 
 // oldNameCalls have a path as their first argument.
 var oldNameCalls = []uint64{unix.SYS_OPEN, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_CREAT, unix.SYS_MKDIR, unix.SYS_UNLINK}
+
+var oldChownCalls = []uint64{unix.SYS_CHOWN, unix.SYS_LCHOWN}
+
+// narrowChownCalls are those of a 32-bit program.
+var narrowChownCalls = []uint64{16, 95, 182, 198, 207, 212, 298}

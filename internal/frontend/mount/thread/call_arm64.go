@@ -26,3 +26,8 @@ var oldKeeplessCalls, oldAccessCalls []uint64
 var oldDescriptorCalls []uint64
 
 var oldNameCalls []uint64
+
+var oldChownCalls []uint64
+
+// narrowChownCalls are those of a 32-bit program.
+var narrowChownCalls = []uint64{16, 95, 182, 198, 207, 212, 325}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,11 +35,24 @@ func (id ID) RunsUtility(name, phrase string) bool {
 		(path.Base(folder) == "bin" || strings.HasPrefix(folder, "/usr/lib/") || id.programHas(phrase))
 }
 
-// programHas reads no file of a FUSE mount, which may be cut off.
+// localTypes are the file systems that need no server.
+var localTypes = []string{"ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "bcachefs", "zfs", "erofs", "squashfs", "tmpfs", "ramfs", "overlay"}
+
+// isLocal asks nothing of the file system of a path. That must be among the thread's own mounts.
+func (id ID) isLocal(file string) bool {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, file, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat) != nil {
+		return false
+	}
+	table, _ := os.ReadFile(fmt.Sprint("/proc/", id, "/mountinfo"))
+	mounts, _ := mountinfo.GetMountsFromReader(bytes.NewReader(table), mountinfo.FSTypeFilter(localTypes...))
+	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return uint64(m.ID) == stat.Mnt_id })
+}
+
+// programHas reads only a local file, since any server may be cut off.
 func (id ID) programHas(phrase string) bool {
-	var fs unix.Statfs_t
 	link := fmt.Sprint("/proc/", id, "/exe")
-	if unix.Statfs(link, &fs) != nil || fs.Type == unix.FUSE_SUPER_MAGIC {
+	if !id.isLocal(link) {
 		return false
 	}
 	program, err := os.Open(link)
