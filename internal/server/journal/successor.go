@@ -72,7 +72,7 @@ func (l *Log) stepTowards(goal consent) (arrived bool) {
 func (l *Log) renewConsent(now clock.Instant) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.err == nil && !l.stopping && l.latest.Consent == given && l.latest.At < l.Committed() && now >= l.renewConsentAt {
+	if l.err == nil && !l.stopping && l.latest != nil && l.latest.Consent == given && l.latest.At < l.Committed() && now >= l.renewConsentAt {
 		l.renewConsentAt = now.Add(renewConsentEvery)
 		l.markConsent(given)
 	}

@@ -201,3 +201,31 @@ func TestADormantSuccessorNeedsItsRules(t *testing.T) {
 		})
 	}
 }
+
+// A handoff's segment has a successor from the start, and its log is open before it has its first mark.
+func TestConsentIsSteeredPastALogThatIsStarting(t *testing.T) {
+	err := ownReplica(t, func(w *world, first *Log) error {
+		heir := w.nodes["r1"]
+		var id config.SegmentID
+		w.change(func(c *config.Config) {
+			w.check(c.DeclareHandoff(0, heir.options.Self, w.volumes(replicas)))
+			id.Epoch = c.Epoch
+			c.DeclareSuccessorsOfHandoffs()
+		})
+		if w.config.Segment(id).Successor.Epoch == 0 {
+			return errors.New("the handoff has no successor")
+		}
+		tail := must(first.Stop(w.within(time.Second)))
+		next := must(heir.open(id, tail.End, tail.Needed))
+		heir.SteerConsent(true)
+		w.check(next.start(w.within(time.Second), tail.Checkpoint))
+		steer(next, true)
+		if next.latest.Consent != given {
+			return errors.New("the log has given no consent since its start")
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
