@@ -15,7 +15,7 @@ With 300 processes of 40 descriptors each, on busy processors, a search took 390
 **Fix.** The lease is gone, and each of the three gaps above has its own answer. A job has the kernel write a file back before it reads that, so the next store to a mapping stamps it. A file on tmpfs never gets a fingerprint. Nor does one that has changed within two minutes and a second for each MiB, which covers a direct write that is under way.
 
 That time is a guess, which is why this was not built at first. It is wrong only if one direct write stalls for longer, and the import reads the file meanwhile without stalling too. The seek of I8 still waits for a buffered write of any length.
-In return it needs no ownership of the file, and also covers a fresh file on a network mount, where the lease told nothing.
+In return it needs no ownership of the file, and also covers a fresh file on a network mount, where the lease told nothing. The new test showed that the lease had also missed a mapping on an overlay.
 
 **Tests.** `transfer.TestACopyRefusesNoWriterOfItsSource`, `TestAMappingInMemoryOrOnAnOverlayIsNoticedToo` and `TestAFileIsComparedAgainWhileADirectWriteMayBeUnderWay`.
 

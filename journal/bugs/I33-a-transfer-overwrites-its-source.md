@@ -20,7 +20,9 @@ A later tester imported a folder onto itself through a gateway, which stripped i
 It probes only folders that look alike: they have the same time or have changed lately, and share half of their names. On NFS the change time must match, so a repeat from an old filer makes no probe. A dry run, or a probe that cannot be made, goes by the change time.
 The new test also found a root with the number zero, which a job took for a dry run's pretence and left unchecked.
 
-The tests are `mount.TestATransferThroughAGatewayThatRenumbersSparesItsSource` and `TestATransferFindsEachNestingThroughAGatewayAndNoOther`. A FUSE loopback stands for the gateway. No kernel's NFS or SMB client was tried.
+The tests are `mount.TestATransferThroughAGatewayThatRenumbersSparesItsSource` and `TestATransferFindsEachNestingThroughAGatewayAndNoOther`. A FUSE loopback stands for the gateway.
+Another tester showed the same losses over SMB, which rounds times. That case now passes with Samba and Linux's client, and so did five nestings with and without `serverino`. No NFS client was tried.
+Samba showed the modification time as the change time, which an exported copy has too. So an export counts that as no evidence, and a probe that cannot be made is tried in up to 63 subfolders. `TestAnExportThroughAGatewayWithoutChangeTimes` shows both.
 An export to such a file system lists the selected folders once more, by reasoning. An import that is killed during a probe leaves an empty file, which `--delete` removes.
 
 **Two leads of testers.** A refused job left the target folder that it had made, and now removes it. `import r/link /r --delete` deleted the link that named its source. An import now spares each name on the way to its source, a mount point too. `TestATransferThroughAMountNeverDeletesItsOwnSource` shows both.

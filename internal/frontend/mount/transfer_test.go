@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -145,13 +146,13 @@ func TestATransferFindsEachNestingThroughAGatewayAndNoOther(t *testing.T) {
 		return string(out), err
 	}
 	for _, args := range [][]string{
+		{"export", "/reef", inner, "--dry-run"}, // It needs a change time that differs from the modification time.
 		{"import", above + "/reef", "/reef"},
 		{"import", above + "/reef", "/reef/in"},
 		{"import", above + "/reef", "/reef/in/new"},
 		{"export", "/reef", above + "/reef"},
 		{"export", "/reef", inner},
 		{"export", "/reef", inner + "/new"},
-		{"export", "/reef", inner, "--dry-run"},
 		{"import", inner, "/reef", "--list", list(t, "in")},
 		{"export", "/reef/in", above + "/reef", "--list", list(t, "in")},
 	} {
@@ -185,8 +186,13 @@ func list(t *testing.T, paths string) string {
 
 // reexport stands in for a gateway. It mixes a file's device into its number, unless that is the given device.
 func reexport(t *testing.T, dir string, device uint64) string {
-	gateway, root := t.TempDir(), &fusefs.LoopbackRoot{Path: dir, Dev: device}
+	root := &fusefs.LoopbackRoot{Path: dir, Dev: device}
 	root.RootNode = &fusefs.LoopbackNode{RootData: root}
+	return serveLoopback(t, root)
+}
+
+func serveLoopback(t *testing.T, root *fusefs.LoopbackRoot) string {
+	gateway := t.TempDir()
 	server, err := fusefs.Mount(gateway, root.RootNode, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true}})
 	must(t, err)
 	t.Cleanup(func() { must(t, server.Unmount()) })
@@ -201,5 +207,42 @@ func TestAnImportOntoItselfThroughAGatewayIsRefused(t *testing.T) {
 	out, err := exec.Command(devtest.Binary(t), "import", reexport(t, whole, reef.Dev)+"/reef", "/reef", "--trust-modes", "--dir", own.Dir()).CombinedOutput()
 	if !strings.Contains(string(out), "inside the other") {
 		t.Errorf("the import ends with %v: %s", err, out)
+	}
+}
+
+// smbNode shows the modification time as the change time, as Samba does. No file can be made in a folder named "locked".
+type smbNode struct{ *fusefs.LoopbackNode }
+
+func (smbNode) WrapChild(_ context.Context, child fusefs.InodeEmbedder) fusefs.InodeEmbedder {
+	return &smbNode{child.(*fusefs.LoopbackNode)}
+}
+
+func (n *smbNode) Getattr(ctx context.Context, file fusefs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	errno := n.LoopbackNode.Getattr(ctx, file, out)
+	out.Ctime, out.Ctimensec = out.Mtime, out.Mtimensec
+	return errno
+}
+
+func (n *smbNode) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fusefs.Inode, fusefs.FileHandle, uint32, syscall.Errno) {
+	if path.Base(n.Path(nil)) == "locked" {
+		return nil, nil, 0, syscall.EACCES
+	}
+	return n.LoopbackNode.Create(ctx, name, flags, mode, out)
+}
+
+func TestAnExportThroughAGatewayWithoutChangeTimes(t *testing.T) {
+	own, start := withACLs(t, true)
+	whole := start().dir
+	outer, inner := whole+"/reef/shot/frame", whole+"/reef/locked/shot/frame"
+	must(t, errors.Join(os.MkdirAll(path.Dir(outer), 0o755), os.MkdirAll(path.Dir(inner), 0o755), os.WriteFile(outer, []byte("outer"), 0o644), os.WriteFile(inner, nil, 0o644),
+		os.Chtimes(whole+"/reef/locked", time.Unix(1000, 0), time.Unix(1000, 0))))
+	root := &fusefs.LoopbackRoot{Path: whole}
+	root.RootNode = &smbNode{&fusefs.LoopbackNode{RootData: root}}
+	gateway := serveLoopback(t, root)
+	for _, args := range [][]string{{"/reef/shot", gateway + "/out"}, {"/reef/shot", gateway + "/out", "--dry-run"}, {"/reef", gateway + "/reef/locked"}} {
+		out, err := exec.Command(devtest.Binary(t), append([]string{"export", "--dir", own.Dir()}, args...)...).CombinedOutput()
+		if got, _ := os.ReadFile(inner); len(got) > 0 || (err != nil) != (args[0] == "/reef") {
+			t.Errorf("%v ends with %v, and leaves %q in its source: %s", args, err, got, out)
+		}
 	}
 }

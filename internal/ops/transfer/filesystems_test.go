@@ -22,9 +22,9 @@ import (
 
 // oddities are those of a file system that the kernel reaches through FUSE.
 type oddities struct {
-	foldsCase, hasNFS4ACLs, refusesUnlinks bool
-	keepsAttrsFor                          time.Duration
-	beforeRead                             func()
+	foldsCase, hasNFS4ACLs, refusesUnlinks, stampsOnClose bool
+	keepsAttrsFor                                         time.Duration
+	beforeRead                                            func()
 }
 
 type oddNode struct {
@@ -78,6 +78,13 @@ func (n *oddNode) Open(ctx context.Context, flags uint32) (fusefs.FileHandle, ui
 		return slowFile(n.beforeRead), 0, 0
 	}
 	return n.LoopbackNode.Open(ctx, flags)
+}
+
+func (n *oddNode) Flush(context.Context, fusefs.FileHandle) syscall.Errno {
+	if !n.stampsOnClose {
+		return 0
+	}
+	return fusefs.ToErrno(os.Chtimes(filepath.Join(n.RootData.Path, n.Path(nil)), time.Time{}, time.Now()))
 }
 
 type slowFile func()
@@ -152,6 +159,15 @@ func TestAttributesThatAMountHasKeptAreNotTrusted(t *testing.T) {
 	s.copyBetween(mount, "out", plain)
 	s.sh("echo more >> skin")
 	s.wantChanges(s.copyBetween(mount, "out", plain), "copy skin")
+}
+
+func TestATargetThatStampsAFileAsItIsClosedKeepsItsTime(t *testing.T) {
+	s := localStudio(t)
+	s.sh("echo one > frame; touch -d @1000 frame")
+	s.copyBetween("old", s.mountOddly("out", oddities{stampsOnClose: true}), plain)
+	if got := s.sh("date -r ../out/frame +%s"); got != "1000\n" {
+		t.Errorf("the copy has the time %s", got)
+	}
 }
 
 func TestAnotherKindOfACLIsRefused(t *testing.T) {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -80,6 +81,9 @@ func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bo
 		return false
 	}
 	sameChange := near.Ctime == roundDown(far.Ctime, max(near.timeStep, 1))
+	if j.exports() && kind != nfsGateway && near.Ctime == near.Mtime { // SMB and sshfs show no other, and a copy has that too.
+		sameChange = false
+	}
 	busy := far.Mtime > j.gateways.lately || root != to && to.Mtime > j.gateways.lately
 	if !sameChange && !busy && (kind == nfsGateway || !near.hasTimeOf(far)) || !j.haveLikeNames(ctx, from, to, root) {
 		return false
@@ -87,7 +91,7 @@ func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bo
 		return sameChange
 	}
 	verdict, _ := j.gateways.verdicts.LoadOrStore([2]fileID{from.id(), to.id()}, sync.OnceValue(func() bool {
-		same, err := j.probe(ctx, from, to)
+		same, err := j.probeDownwards(ctx, from, to)
 		return same || err != nil && sameChange
 	}))
 	return verdict.(func() bool)()
@@ -120,6 +124,29 @@ func (j *Job) haveLikeNames(ctx context.Context, from, to, root *node) bool {
 		}
 	}
 	return 2*shared >= len(near)
+}
+
+// mostProbed bounds the folders that are tried, since a whole tree may be immutable or at its quota.
+const mostProbed = 64
+
+// probeDownwards goes on to the subfolders that both have, since the user may be allowed to write only in those.
+func (j *Job) probeDownwards(ctx context.Context, from, to *node) (same bool, err error) {
+	pairs := [][2]*node{{from, to}}
+	for i := 0; i < len(pairs) && ctx.Err() == nil; i++ {
+		from, to = pairs[i][0], pairs[i][1]
+		if same, err = j.probe(ctx, from, to); err == nil {
+			break
+		}
+		entries, _ := j.target.list(ctx, new(*to)) // The walk reports a failure, here and below.
+		for _, sub := range entries {
+			if sub.IsDir() && len(pairs) < mostProbed && !j.excluded.match(sub.name) && j.target.describe(ctx, sub) == nil {
+				if original, _ := findFolder(ctx, j.bare.source, from, sub.name); original != nil && original.device == from.device && sub.device == to.device {
+					pairs = append(pairs, [2]*node{original, sub})
+				}
+			}
+		}
+	}
+	return same, err
 }
 
 // probe reports whether a name that is made in a folder of the target appears in one of the source.
@@ -175,12 +202,9 @@ func (c *cluster) makeEmpty(ctx context.Context, at place) (*node, error) {
 }
 
 func (l *local) makeEmpty(ctx context.Context, at place) (*node, error) {
-	made := &node{parent: at.dir, name: at.name}
-	return made, l.in(at.dir, func(dir int) error {
-		file, err := writeFile(ctx, dir, at.name, nil)
-		if err == nil {
-			_ = file.Close() // It has no bytes to lose.
-		}
-		return err
-	})
+	err := l.in(at.dir, func(dir int) error { return writeFile(ctx, dir, at.name, nil) })
+	if errors.Is(err, syscall.EEXIST) { // The name is random, so an interrupted try has made it.
+		err = nil
+	}
+	return &node{parent: at.dir, name: at.name}, err
 }

@@ -61,12 +61,9 @@ func (l *local) rename(dir int, partial string, at place) error {
 func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*node, error) {
 	var lacks error
 	made, err := l.publish(at, func(dir int, made *node) (err error) {
-		var file *os.File
 		switch want.Type() {
 		case syscall.S_IFREG:
-			if file, err = writeFile(ctx, dir, made.name, from); file != nil {
-				defer file.Close()
-			}
+			err = writeFile(ctx, dir, made.name, from)
 		case syscall.S_IFLNK:
 			err = unix.Symlinkat(want.Target, dir, made.name)
 		default:
@@ -84,29 +81,32 @@ func (l *local) put(ctx context.Context, at place, want *node, from *reader) (*n
 		if err == nil {
 			err = made.stat(dir, made.name)
 		}
-		if err == nil && from != nil { // Otherwise a power cut could keep its size and its time, and lose its bytes.
-			err = file.Sync()
-		}
 		return err
 	})
 	return made, cmp.Or(err, lacks)
 }
 
-func writeFile(ctx context.Context, dir int, name string, from *reader) (*os.File, error) {
+// writeFile closes the file before that gets its time, since Samba stamps a file that has been written when it is closed.
+func writeFile(ctx context.Context, dir int, name string, from *reader) (err error) {
 	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	file := os.NewFile(uintptr(fd), "its copy")
+	defer func() { err = cmp.Or(err, file.Close()) }()
 	if from == nil {
-		return file, nil
+		return nil
 	}
 	if err := file.Truncate(int64(from.file.Size)); err != nil {
-		return file, err
+		return err
 	}
-	return file, from.each(ctx, func(_ context.Context, data []byte, offset uint64) error {
+	err = from.each(ctx, func(_ context.Context, data []byte, offset uint64) error {
 		return writeSparsely(file, data, int64(offset))
 	})
+	if err != nil {
+		return err
+	}
+	return file.Sync() // Otherwise a power cut could keep its size and its time, and lose its bytes.
 }
 
 // writeSparsely writes to where a file has only a hole.
