@@ -47,3 +47,7 @@ On 9f2ef4a1, 2 of 5,000 seeds from 700,000 on failed, and 2 of 520 disasters. No
 | disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write, has not been flushed on request since, and whose time is that of its start. A reviewer, a model, noted that a time stuck at the start would now pass on just those shards. |
 
 After its fix, seed 704430 passed 72 runs in a row. At least two runs just before those had failed, and we do not know how: a later pass in the same process removes a seed's trace, and we had kept only the last line of output.
+
+Seed 800310 ran out of the two minutes that its cold audit has, in 5 of 6 runs. Nothing hung: the files took 36 s, the search of the audit log 58 s, and the three snapshots 35 s.
+The search lists 780 objects twice, in pages of three at 100 ms each. Its second listing is new, and finds the moves that happen during a search. Listing only the latest keys would not help here, since clocks may differ by longer than the run.
+So the test asked for more than its bucket can do. The show is now audited beside the rest, under the same deadline, and the seed passed 3 runs of 3. That leaves the other audits more of the two minutes than they had.

@@ -28,6 +28,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -234,8 +235,11 @@ func (r *run) auditFrom(host string) error {
 		return err
 	}
 	defer fresh.Close()
+	// The show is apart from all else, and its log alone can take a minute to list in pages of three.
+	var show errgroup.Group
+	show.Go(func() error { return r.auditUsage(ctx, connected) })
 	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
-	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected), r.auditSnapshots(ctx, connected))
+	return errors.Join(r.holdings.audit(ctx, connected), r.auditSnapshots(ctx, connected), show.Wait())
 }
 
 func (r *run) flush() error {
