@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Totals Account Draw Grant Recall Holding SumRequest SumReply AdoptRequest TagRequest Quota SpaceRequest SpaceReply Member
-//msgp:vartuple Met MetNames
+//msgp:vartuple Met MetNames UnlistedPage File Name Relisting
 //msgp:limit arrays:65536
 
 var (
@@ -24,6 +24,12 @@ var (
 	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Admin}
 	// TagNames is Tag with the names of those inodes, and needs level.Stakes. It returns those that must be looked up again.
 	TagNames = wire.Method[MetNames, MetNames]{ID: 668, Name: "tag-names", Role: creds.Node, Lane: wire.Bulk}
+	// BeginRelisting asks the root's shard to find the names of all unlisted files. It and the next two need level.Stakes.
+	BeginRelisting = wire.Method[wire.Empty, wire.Empty]{ID: 666, Name: "begin-relisting", Role: creds.Node}
+	// Unlisted fills in a page of those files.
+	Unlisted = wire.Method[UnlistedPage, UnlistedPage]{ID: 667, Name: "unlisted-files", Role: creds.Node, Lane: wire.Bulk}
+	// Relist tells files their names, and returns those whose names have changed meanwhile.
+	Relist = wire.Method[Relisting, Relisting]{ID: 681, Name: "relist-files", Role: creds.Node, Lane: wire.Bulk}
 	// SetQuota goes to the project's bank, which is the shard of its top folder.
 	SetQuota = wire.Method[Quota, wire.Empty]{ID: 673, Name: "set-quota", Role: creds.Admin}
 	// DrawOnBank goes there too.
@@ -89,6 +95,41 @@ type MetNames struct {
 	Met     []Met
 }
 
+// UnlistedPage has files of one shard that may not know which of their names are in which project.
+type UnlistedPage struct {
+	Shard ident.Shard
+	// From is the first inode that is asked for, and in the reply that of the next page. It is zero after the last.
+	From  ident.Ino
+	Files []File
+	// AsOf is a record that comes after all that the page shows. It is zero if the shard has no such files.
+	AsOf ident.Pos
+}
+
+// File is a file, with the names that were found for it after its record Named.
+type File struct {
+	Ino   ident.Ino
+	Named ident.Pos
+	Names []Name
+}
+
+// Name is one of those, with the project of its folder or zero.
+type Name struct {
+	ID NameID
+	In ident.Project
+	// Found marks a name in lost+found, which counts as one in the file's own project.
+	Found bool
+}
+
+// Relisting has files of one shard.
+type Relisting struct {
+	Shard ident.Shard
+	Files []File
+	// Settled has the projects that were wholly adopted before the search began. It says nothing of others.
+	Settled []ident.Project
+	// AsOf, unless zero, is that of the shard's first UnlistedPage, and says that all its files have been told.
+	AsOf ident.Pos
+}
+
 // Member is an inode, with its project or zero.
 type Member struct {
 	Ino     ident.Ino
@@ -101,6 +142,8 @@ type Member struct {
 	OrWasIn ident.Project
 	// AtOnce asks the owner not to wait for an intent that may take the inode out of its project.
 	AtOnce bool
+	// Unlisted is MayLeave for a cluster at level.Stakes.
+	Unlisted bool
 }
 
 // Quota is a project's limit.

@@ -129,6 +129,9 @@ func (t *Txn) Tag(id ident.Project, folder ident.Ino, all []project.Met) (doubtf
 		if t.join(&node, id, project.IDOfName(folder, met.Name)) {
 			t.putInode(&node)
 		}
+		if met.Named == project.Undoubted {
+			t.doubt(&node)
+		}
 	}
 	return doubtful, nil, nil
 }

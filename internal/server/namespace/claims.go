@@ -49,18 +49,20 @@ func (t *Txn) putClaim(c claim) (isNew bool) {
 	return raw == nil
 }
 
+func (t *Txn) claimsOn(node *inode) (claims []claim) {
+	if t.Summary.Claims > 0 {
+		t.fail(t.Map.Scan(claim{node.Project, node.Ino, 0}.key(), claim{node.Project, node.Ino + 1, 0}.key(), func(key string, _ []byte) bool {
+			claims = append(claims, parseClaim(key))
+			return true
+		}))
+	}
+	return claims
+}
+
 // vacateClaims makes the claims on a file due, since that is leaving its project. To pass it on in the same record would let
 // the heir's quota refuse a removal.
 func (t *Txn) vacateClaims(node *inode) {
-	if t.Summary.Claims == 0 {
-		return
-	}
-	var claims []claim
-	t.fail(t.Map.Scan(claim{node.Project, node.Ino, 0}.key(), claim{node.Project, node.Ino + 1, 0}.key(), func(key string, _ []byte) bool {
-		claims = append(claims, parseClaim(key))
-		return true
-	}))
-	for _, c := range claims {
+	for _, c := range t.claimsOn(node) {
 		t.delete(c.key())
 		t.Summary.Claims--
 		t.putClaim(claim{vacated, c.ino, c.heir})

@@ -250,7 +250,7 @@ func (p *planner) remove(r *fsop.Remove) ([]Step, error) {
 }
 
 func (at *place) unlinks() Step {
-	return Step{Ino: at.entry.Ino, Links: &LinksStep{Add: -1, Owner: at.owner, RemovedIn: at.dir.Ino, WasWhenReadOnly: at.passesFixityOn(), From: at.dir.Ino, Loses: at.id()}}
+	return Step{Ino: at.entry.Ino, Links: &LinksStep{Add: -1, Owner: at.owner, RemovedIn: at.dir.Ino, WasWhenReadOnly: at.passesFixityOn(), From: at.dir.Ino, Loses: at.id(), Leaves: at.dir.Project}}
 }
 
 // fits checks that a call for a directory, or for anything else, has met that.

@@ -79,7 +79,7 @@ func (p *planner) renameSteps(r *fsop.Rename, from, to *place) ([]Step, error) {
 // move checks that the inode at one place may go to another, and returns the step for the inode itself.
 func (p *planner) move(from, to *place) (step Step, err error) {
 	step = Step{Ino: from.entry.Ino, Links: &LinksStep{WhenReadOnly: to.passesFixityOn(), WasWhenReadOnly: from.passesFixityOn(), From: from.dir.Ino, To: to.dir.Ino}}
-	step.Links.Loses, step.Links.Gains = from.id(), to.id()
+	step.Links.Loses, step.Links.Gains, step.Links.Leaves = from.id(), to.id(), from.dir.Project
 	if from.dir.Ino.Shard() != to.dir.Ino.Shard() {
 		step.Links.RemovedIn = from.dir.Ino
 	}

@@ -69,6 +69,9 @@ func (t *Txn) repairInode(r *audit.InodeRepair) error {
 	} else {
 		node.Nlink = max(r.Names, 1)
 	}
+	if len(node.Stakes) > 0 {
+		t.doubt(&node)
+	}
 	t.touch(&node)
 	t.putInode(&node)
 	return nil

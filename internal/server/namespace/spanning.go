@@ -89,6 +89,8 @@ type LinksStep struct {
 	Loses, Gains project.NameID
 	// Untagged is set if a link was allowed because the file was in no project.
 	Untagged bool
+	// Leaves is the project of From.
+	Leaves ident.Project
 }
 
 // PinStep succeeds only if the directory has this parent, and keeps it there until the plan is over.

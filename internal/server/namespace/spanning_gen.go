@@ -698,8 +698,8 @@ func (z *Intent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt8(o, z.Add)
 	o, err = z.Parent.MarshalMsg(o)
 	if err != nil {
@@ -761,6 +761,11 @@ func (z *LinksStep) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Untagged)
+	o, err = z.Leaves.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leaves")
+		return
+	}
 	return
 }
 
@@ -920,6 +925,14 @@ func (z *LinksStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Leaves.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaves")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -940,7 +953,7 @@ func (z *LinksStep) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint32Size
 	}
-	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize() + msgp.BoolSize + z.Loses.Msgsize() + z.Gains.Msgsize() + msgp.BoolSize
+	s += z.RemovedIn.Msgsize() + msgp.BoolSize + z.Wrote.Msgsize() + z.Joins.Msgsize() + msgp.BoolSize + z.Folder.Msgsize() + z.Outlived.Msgsize() + msgp.BoolSize + z.From.Msgsize() + z.To.Msgsize() + msgp.BoolSize + z.Loses.Msgsize() + z.Gains.Msgsize() + msgp.BoolSize + z.Leaves.Msgsize()
 	return
 }
 

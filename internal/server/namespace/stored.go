@@ -94,6 +94,8 @@ type inode struct {
 type stake struct {
 	Project ident.Project
 	Names   []project.NameID
+	// Count stands in for Names if those are too many.
+	Count uint32
 }
 
 // chunkRange has the chunks with First <= index < End.
@@ -308,4 +310,6 @@ type Summary struct {
 	MetersAll bool
 	// CoveredFirst and CoveredLast bound the files whose chunks have lost past versions, and have yet to be written afresh.
 	CoveredFirst, CoveredLast ident.Ino
+	// Doubted is the last record that may have left a file without a right stake, and Listed one before which all have been put right.
+	Doubted, Listed ident.Pos
 }

@@ -462,8 +462,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o = msgp.AppendInt64(o, z.Patches)
 	o = msgp.AppendInt64(o, z.DirtyBytes)
 	o = msgp.AppendInt64(o, z.Orphans)
@@ -540,6 +540,16 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.CoveredLast.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "CoveredLast")
+		return
+	}
+	o, err = z.Doubted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubted")
+		return
+	}
+	o, err = z.Listed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Listed")
 		return
 	}
 	return
@@ -798,6 +808,22 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Doubted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Listed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -812,7 +838,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.CoveredFirst.Msgsize() + z.CoveredLast.Msgsize()
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Forgotten.Msgsize() + msgp.Uint64Size + msgp.Int64Size + z.LastChange.Msgsize() + z.Salvaged.Msgsize() + z.SalvagedAt.Msgsize() + msgp.Uint8Size + msgp.Int64Size + z.Used.Msgsize() + z.CountedBelow.Msgsize() + msgp.Int64Size + msgp.BoolSize + z.Attempt.Msgsize() + z.Marked.Msgsize() + z.LastMark.Msgsize() + msgp.BoolSize + msgp.Int64Size + z.EventsFrom.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.CoveredFirst.Msgsize() + z.CoveredLast.Msgsize() + z.Doubted.Msgsize() + z.Listed.Msgsize()
 	return
 }
 
@@ -1475,27 +1501,17 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Stakes)))
 	for za0003 := range z.Stakes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Stakes[za0003].Project.MarshalMsg(o)
+		o, err = z.Stakes[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Stakes", za0003, "Project")
+			err = msgp.WrapError(err, "Stakes", za0003)
 			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Stakes[za0003].Names)))
-		for za0004 := range z.Stakes[za0003].Names {
-			o, err = z.Stakes[za0003].Names[za0004].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Stakes", za0003, "Names", za0004)
-				return
-			}
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OtherFolders)))
-	for za0005 := range z.OtherFolders {
-		o, err = z.OtherFolders[za0005].MarshalMsg(o)
+	for za0004 := range z.OtherFolders {
+		o, err = z.OtherFolders[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "OtherFolders", za0005)
+			err = msgp.WrapError(err, "OtherFolders", za0004)
 			return
 		}
 	}
@@ -1800,77 +1816,34 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Stakes = make([]stake, zb0005)
 		}
 		for za0003 := range z.Stakes {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Stakes[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stakes", za0003)
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.Stakes[za0003].Project.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stakes", za0003, "Project")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stakes", za0003, "Names")
-					return
-				}
-				if zb0007 > zd3e68540limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Stakes[za0003].Names) >= int(zb0007) {
-					z.Stakes[za0003].Names = (z.Stakes[za0003].Names)[:zb0007]
-				} else {
-					z.Stakes[za0003].Names = make([]project.NameID, zb0007)
-				}
-				for za0004 := range z.Stakes[za0003].Names {
-					bts, err = z.Stakes[za0003].Names[za0004].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Stakes", za0003, "Names", za0004)
-						return
-					}
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OtherFolders")
 			return
 		}
-		if zb0008 > zd3e68540limitArrays {
+		if zb0006 > zd3e68540limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.OtherFolders) >= int(zb0008) {
-			z.OtherFolders = (z.OtherFolders)[:zb0008]
+		if cap(z.OtherFolders) >= int(zb0006) {
+			z.OtherFolders = (z.OtherFolders)[:zb0006]
 		} else {
-			z.OtherFolders = make([]ident.Ino, zb0008)
+			z.OtherFolders = make([]ident.Ino, zb0006)
 		}
-		for za0005 := range z.OtherFolders {
-			bts, err = z.OtherFolders[za0005].UnmarshalMsg(bts)
+		for za0004 := range z.OtherFolders {
+			bts, err = z.OtherFolders[za0004].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "OtherFolders", za0005)
+				err = msgp.WrapError(err, "OtherFolders", za0004)
 				return
 			}
 		}
@@ -1909,14 +1882,11 @@ func (z *inode) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.BoolSize + z.Broken.Msgsize() + z.HeldAt.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.Stakes {
-		s += 1 + z.Stakes[za0003].Project.Msgsize() + msgp.ArrayHeaderSize
-		for za0004 := range z.Stakes[za0003].Names {
-			s += z.Stakes[za0003].Names[za0004].Msgsize()
-		}
+		s += z.Stakes[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.OtherFolders {
-		s += z.OtherFolders[za0005].Msgsize()
+	for za0004 := range z.OtherFolders {
+		s += z.OtherFolders[za0004].Msgsize()
 	}
 	s += z.ClonedShort.Msgsize()
 	return
@@ -2680,8 +2650,8 @@ func (z *sharedLayer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stake) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Project.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Project")
@@ -2695,6 +2665,7 @@ func (z *stake) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, z.Count)
 	return
 }
 
@@ -2740,6 +2711,14 @@ func (z *stake) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Count, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2758,6 +2737,7 @@ func (z *stake) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += z.Names[za0001].Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -83,6 +83,9 @@ func (t *Txn) editAccount(id ident.Project, edit func(*account)) {
 	edit(&a)
 	if a.Least = a.Least.Min(a.Used); a != was {
 		t.put(accountKey(id), &a)
+		if !t.Summary.HasAccounts && level.Stakes.Open(t.Level()) {
+			t.Summary.Listed = t.pos
+		}
 		t.Summary.HasAccounts = true
 	}
 }
@@ -140,7 +143,7 @@ func (v View) describe(a *project.Account) error {
 }
 
 // Membership fills in an inode's project. It fails with ESTALE if there is no such inode.
-func (v View) Membership(member *project.Member) error {
+func (v View) Membership(member *project.Member, shard Summary) error {
 	node, _, err := get[inode](v.Map, inodeKey(member.Ino))
 	if _, staked := node.stakeOf(node.Project); err == nil && (node.Project == 0 || staked && !member.AtOnce) { // An intent may change that.
 		node, err = v.inode(fsop.AttrKey(member.Ino))
@@ -149,5 +152,6 @@ func (v View) Membership(member *project.Member) error {
 		member.Project = member.OrWasIn
 	}
 	_, member.MayLeave = node.stakeOf(member.Project)
+	member.Unlisted = shard.HasUnlisted() && node.mayBeShared()
 	return err
 }

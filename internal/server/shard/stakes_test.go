@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,7 +16,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/fsck"
+	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -72,16 +76,118 @@ func TestAFileIsOnlyInAProjectInWhichItHasAName(t *testing.T) {
 	})
 }
 
-func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
+func TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized(t *testing.T) {
 	knownbug.Open(t, "Q15", "the vendor changes the file")
 	simulate(t, simcluster.Options{Seed: 94, Shards: 2, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
 		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
 		w.addName(c, texture, show, "a")
 		vendor := w.vendor(w.adopt("show").ID)
-		w.must(w.Finalize(w.ctx))
 		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "a"}))
 		if w.mayChmod(vendor, texture) {
+			w.Error("the vendor changes the file")
+		}
+	})
+}
+
+func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 94, Shards: 4, Level: level.Previous}, func(w world) {
+		c := w.client("artist")
+		show, other := w.create(c, ident.Root, "show", syscall.S_IFDIR), w.create(c, ident.Root, "other", syscall.S_IFDIR)
+		files := map[string]ident.Ino{}
+		for _, name := range []string{"early", "late", "heirloom", "moving"} {
+			files[name] = w.create(c, ident.Root, name, syscall.S_IFREG)
+			w.write(c, files[name], 0, []byte(name))
+			w.addName(c, files[name], show, name)
+		}
+		files["own"] = w.create(c, show, "own", syscall.S_IFREG)
+		w.addName(c, files["own"], show, "twin")
+		w.addName(c, files["heirloom"], other, "a")
+		w.addName(c, files["late"], other, "b")
+		vendor, heir := w.vendor(w.adopt("show").ID), w.vendor(w.adopt("other").ID)
+		remove := func(dir ident.Ino, name string) { w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: dir, Name: name})) }
+		want := func(when string, vendor *fsclient.Client, reached string) {
+			for name, file := range files {
+				if may := w.mayChmod(vendor, file); may != strings.Contains(reached, name) {
+					w.Errorf("%s a vendor changes %s: %v", when, name, may)
+				}
+			}
+		}
+		want("at first", vendor, "early late heirloom moving own")
+		remove(show, "early")
+		remove(show, "heirloom")
+		remove(other, "b")
+		w.must(w.Finalize(w.ctx))
+		name := "moving"
+		for i := range 300 {
+			w.must(c.Rename(w.ctx, root, fsop.Rename{Dir: show, Name: name, NewDir: show, NewName: fmt.Sprint(i)}))
+			name = fmt.Sprint(i)
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(20 * time.Second)
+		want("after the upgrade", vendor, "late moving own")
+		remove(show, "late")
+		remove(show, name)
+		remove(show, "own")
+		want("after the removals", vendor, "own")
+		time.Sleep(10 * time.Second)
+		want("in the end", heir, "heirloom")
+		if got, want := w.adopt("show").Usage, w.du(c, show); got != want {
+			w.Errorf("the project counts %+v, and has %+v", got, want)
+		}
+	})
+}
+
+func TestAFileThatARepairHasPutIntoAProjectLeavesToo(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 97, Shards: 2}, func(w world) {
+		c, operator := w.client("artist"), w.Admin()
+		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		found := w.create(c, show, "found", syscall.S_IFREG)
+		vendor := w.vendor(w.adopt("show").ID)
+		router, err := operator.Router(w.ctx)
+		w.must(err)
+		defer router.Close()
+		for _, half := range []audit.RepairRequest{
+			{Add: &audit.Name{Dir: show, Name: "a", Entry: fsop.Entry{Ino: texture, Type: syscall.S_IFREG}}},
+			{Drop: &audit.Name{Dir: show, Name: "found", Entry: fsop.Entry{Ino: found, Type: syscall.S_IFREG}}},
+		} {
+			_, err = route.Call(w.ctx, router, operator.Client, audit.Repair, show.Shard(), &half)
+			w.must(err)
+		}
+		_, err = fsck.Repair(w.ctx, fsck.Options{Client: operator.Client, Router: router})
+		w.must(err)
+		if time.Sleep(10 * time.Second); !w.mayChmod(vendor, texture) {
+			w.Error("the file has not joined")
+		}
+		if w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "a"})); w.mayChmod(vendor, texture) {
+			w.Error("the vendor changes the file")
+		}
+		if got := w.adopt("show").Files; got != 2 {
+			w.Errorf("the project counts %d files, and not its top and the one in lost+found", got)
+		}
+	})
+}
+
+func TestAFileWithVeryManyNamesLeavesWithTheLast(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 96, Shards: 2}, func(w world) {
+		c := w.client("artist")
+		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		const names = 1030
+		for i := range names {
+			w.addName(c, texture, show, fmt.Sprint(i))
+		}
+		vendor := w.vendor(w.adopt("show").ID)
+		time.Sleep(10 * time.Second)
+		w.addName(c, texture, show, "new")
+		w.must(c.Rename(w.ctx, root, fsop.Rename{Dir: show, Name: "new", NewDir: show, NewName: "last"}))
+		w.must(c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "texture", NewDir: ident.Root, NewName: "skin"}))
+		for i := range names {
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: fmt.Sprint(i)}))
+		}
+		if !w.mayChmod(vendor, texture) {
+			w.Error("the file has left too soon")
+		}
+		if w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "last"})); w.mayChmod(vendor, texture) {
 			w.Error("the vendor changes the file")
 		}
 	})

@@ -25,11 +25,12 @@ type accountant struct{ *owner }
 
 // accounting is an accountant's state. The owner's mu guards it.
 type accounting struct {
-	counting atomic.Bool
-	settling atomic.Bool
-	tagging  bool
-	watched  map[ident.Project]bool // It has the proposals that are checked here, and the adoptions whose end is awaited.
-	quotas   map[ident.Project]*quota
+	counting  atomic.Bool
+	settling  atomic.Bool
+	tagging   bool
+	watched   map[ident.Project]bool // It has the proposals that are checked here, and the adoptions whose end is awaited.
+	quotas    map[ident.Project]*quota
+	relisting relisting
 }
 
 func (h *Host) serveProjects() {
@@ -44,6 +45,7 @@ func (h *Host) serveProjects() {
 	handleAs(h, project.DrawOnBank, func(r *project.Draw) ident.Shard { return r.Project.Top().Shard() }, accountant.answerDraw)
 	handleAs(h, project.RecallAllowance, func(r *project.Recall) ident.Shard { return r.Shard }, accountant.yield)
 	handleAs(h, project.Of, func(m *project.Member) ident.Shard { return m.Ino.Shard() }, accountant.projectOf)
+	h.serveRelisting()
 	project.Space.Handle(h.Server, h.space)
 	h.Server.Confine((&members{host: h}).isIn)
 }
@@ -65,6 +67,7 @@ func (o accountant) resumeWork() {
 	if o.commits.Summary().Claims > 0 {
 		o.spawnUnlessRunning(&o.accounting.settling, "pass on the files of a removed project", o.settleClaims)
 	}
+	o.askForRelisting()
 	if !o.accounting.tagging && o.hasTagging() {
 		o.accounting.tagging = true
 		o.spawn(o.tagQueued)
