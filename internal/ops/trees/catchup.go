@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,9 @@ func (c *cloning) checkIntact(ctx context.Context, source place) error {
 	return cmp.Or(err, errLeft(source.path))
 }
 
+// testHookAsking lets a test change the source in each round.
+var testHookAsking atomic.Pointer[func()]
+
 // catchUp follows the walk of a live tree.
 func (c *cloning) catchUp(ctx context.Context) error {
 	c.walked, c.walkedAt = true, c.clock.Now()
@@ -69,6 +73,9 @@ func (c *cloning) catchUp(ctx context.Context) error {
 		next := c.met[asked:]
 		if asked = len(c.met); len(next) == 0 && !dropped || !RuleCatchUp.Kept() {
 			return nil
+		}
+		if hook := testHookAsking.Load(); hook != nil {
+			(*hook)()
 		}
 		err := c.gather(ctx, next)
 		for turns, displaced := len(c.arrivals), true; err == nil && displaced && turns > 0; turns-- { // A rotation takes a turn for each name.
@@ -193,7 +200,12 @@ func (c *cloning) drop(ctx context.Context, in *folder, name string) error {
 		return c.errTopDropped()
 	}
 	if in.amend(); c.child(in.made.Ino, name) == nil {
-		if was, err := c.source.Stat(ctx, c.copiedAs(in, name)); unlessGone(err) != nil || err == nil && was.Nlink > 0 {
+		was, err := c.source.Stat(ctx, c.copiedAs(in, name))
+		accounted := unlessGone(err) == nil
+		if err == nil {
+			accounted, _ = c.hasAllNames(ctx, &was.Attr, nil)
+		}
+		if !accounted {
 			c.unsettled.Store(true)
 		}
 	}
@@ -206,11 +218,10 @@ func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	var mu sync.Mutex // It guards found.
 	var found []arrival
 	err := inParallel(ctx, c.lacking(c.hasLinks), func(ctx context.Context, arrivals []arrival) error {
-		at, err := c.choosePlace(ctx, arrivals)
-		if mu.Lock(); at != nil {
-			found = append(found, *at)
-		}
-		mu.Unlock()
+		places, err := c.choosePlaces(ctx, arrivals)
+		mu.Lock()
+		defer mu.Unlock()
+		found = append(found, places...)
 		return unlessGone(err)
 	})
 	chosen := map[arrival]arrival{} // Its keys are only places.
@@ -236,25 +247,43 @@ func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	})
 }
 
-// choosePlace takes the arrivals of one inode, and returns the one that is to be copied, or nil. That is where the inode is now,
-// or else any whose name is free.
-func (c *cloning) choosePlace(ctx context.Context, arrivals []arrival) (free *arrival, _ error) {
+// choosePlaces takes the arrivals of one inode, and returns those that are to be copied. That is where the inode is now, or else
+// any whose name is free. A file with hard links needs each name that it has now, and one for each that may have moved on.
+func (c *cloning) choosePlaces(ctx context.Context, arrivals []arrival) (chosen []arrival, _ error) {
 	inode, err := c.source.Stat(ctx, arrivals[0].Ino)
 	if err != nil {
 		return nil, err
 	}
+	hasLinks := !inode.IsDir() && inode.Nlink > 1 || c.hasLinks(inode.Ino)
+	var gone, free []arrival
 	for _, at := range arrivals {
 		if inode.Nlink == 0 || !at.in.isKept() {
+			gone = append(gone, at)
 			continue
 		}
-		if found, err := c.source.Lookup(ctx, at.in.from.Ino, at.Name); unlessGone(err) != nil || found.Ino == at.Ino {
-			return &at, err
-		} else if c.copiedAs(at.in, at.Name) == 0 {
-			free = &at
+		switch found, err := c.source.Lookup(ctx, at.in.from.Ino, at.Name); {
+		case unlessGone(err) != nil:
+			return nil, err
+		case found.Ino == at.Ino && !hasLinks:
+			return []arrival{at}, nil
+		case found.Ino == at.Ino:
+			chosen = append(chosen, at)
+		case c.copiedAs(at.in, at.Name) == 0:
+			free = append(free, at)
+		default:
+			gone = append(gone, at)
 		}
 	}
-	if free == nil {
-		c.forget(arrivals[0], &inode.Attr)
+	if !hasLinks && len(free) > 0 {
+		return free[len(free)-1:], nil
+	} else if hasLinks && len(gone)+len(free) > 0 {
+		if all, err := c.hasAllNames(ctx, &inode.Attr, chosen); all || err != nil {
+			c.passOver(append(gone, free...))
+			return chosen, err
+		}
 	}
-	return free, nil
+	if len(gone) > 0 {
+		c.forget(gone[0], &inode.Attr)
+	}
+	return append(chosen, free...), nil
 }

@@ -18,3 +18,9 @@ func BeforeCopying(hook func(path string)) (restore func()) {
 	testHookListed.Store(&hook)
 	return func() { testHookListed.Store(nil) }
 }
+
+// BeforeAsking has all clones call a function before they ask some folders for their arrivals, until the result is called.
+func BeforeAsking(hook func()) (restore func()) {
+	testHookAsking.Store(&hook)
+	return func() { testHookAsking.Store(nil) }
+}

@@ -243,6 +243,18 @@ func (l *ledger) forget(at arrival, inode *fsop.Attr) {
 	}
 }
 
+// passOver gives up some arrivals of a file with hard links, which the clone does not need.
+func (l *ledger) passOver(gone []arrival) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, at := range gone {
+		l.arrivals[at.Ino] = slices.DeleteFunc(l.arrivals[at.Ino], func(other arrival) bool { return other == at })
+		if len(l.arrivals[at.Ino]) == 0 {
+			delete(l.arrivals, at.Ino)
+		}
+	}
+}
+
 func (l *ledger) copiedAs(in *folder, name string) ident.Ino {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -250,7 +262,7 @@ func (l *ledger) copiedAs(in *folder, name string) ident.Ino {
 }
 
 // lacking returns the arrivals of each inode that the clone has under no name. For a file with hard links one name does not
-// stand for another, so each of its arrivals counts alone. No visit may be running.
+// stand for another, so it returns each arrival that the clone lacks. No visit may be running.
 func (l *ledger) lacking(hasLinks func(ident.Ino) bool) (all [][]arrival) {
 	left := maps.Clone(l.arrivals)
 	for ino, arrivals := range l.arrivals {
@@ -258,10 +270,9 @@ func (l *ledger) lacking(hasLinks func(ident.Ino) bool) (all [][]arrival) {
 			continue
 		}
 		delete(left, ino)
-		for _, at := range arrivals {
-			if at.in.has[nameHash(at.Name)] != ino {
-				all = append(all, []arrival{at})
-			}
+		unplaced := slices.DeleteFunc(slices.Clone(arrivals), func(at arrival) bool { return at.in.has[nameHash(at.Name)] == ino })
+		if len(unplaced) > 0 {
+			all = append(all, unplaced)
 		}
 	}
 	for _, f := range l.met {

@@ -98,17 +98,50 @@ func (c *cloning) updateLinks(ctx context.Context) (err error) {
 	return err
 }
 
+// keptNames returns the names that a copy still has, each as it was last found. No copy may be under way.
+func (c *cloning) keptNames(first *firstLink) map[copyName]linkName {
+	kept := map[copyName]linkName{}
+	for _, n := range first.names {
+		if f := c.copies[n.in]; f != nil && f.isKept() && c.copiedAs(f, n.name) == first.from.Ino {
+			kept[copyName{n.in, n.name}] = n
+		}
+	}
+	return kept
+}
+
+// hasAllNames reports whether the clone has every name that a file had with some attributes, apart from some that have been
+// found since. None of its names can then have moved on unseen. No copy may be under way.
+func (c *cloning) hasAllNames(ctx context.Context, file *fsop.Attr, found []arrival) (bool, error) {
+	var kept map[copyName]linkName
+	if first, has := c.links.Load(file.Ino); has {
+		kept = c.keptNames(first.(*firstLink))
+	}
+	if file.Nlink == 0 || len(found)+len(kept) < int(file.Nlink) {
+		return file.Nlink == 0, nil
+	}
+	names := map[copyName]bool{} // These are the source's, since a folder may have two copies.
+	for _, at := range found {
+		names[copyName{at.in.from.Ino, at.Name}] = true
+	}
+	for at := range kept {
+		at.dir = c.copies[at.dir].from.Ino
+		if now, err := c.source.Lookup(ctx, at.dir, at.name); unlessGone(err) != nil {
+			return false, err
+		} else if now.Ino == file.Ino {
+			names[at] = true
+		}
+	}
+	_, moved, err := c.hasMoved(ctx, file)
+	return !moved && len(names) >= int(file.Nlink), err
+}
+
 func (c *cloning) updateLink(ctx context.Context, first *firstLink) error {
 	var newest *original
 	var path string
-	kept := map[copyName]state{}
-	for _, n := range slices.Backward(first.names) { // A name that was copied again counts as it was last found.
-		f, at := c.copies[n.in], copyName{n.in, n.name}
-		if _, again := kept[at]; again || f == nil || !f.isKept() || c.copiedAs(f, n.name) != first.from.Ino {
-			continue
-		}
-		if kept[at] = n.state; n.newer != nil && (newest == nil || newest.Version < n.newer.Version) {
-			newest, path = n.newer, f.path+"/"+n.name
+	kept := c.keptNames(first)
+	for _, n := range kept {
+		if n.newer != nil && (newest == nil || newest.Version < n.newer.Version) {
+			newest, path = n.newer, c.copies[n.in].path+"/"+n.name
 		}
 	}
 	if newest == nil {
@@ -123,10 +156,10 @@ func (c *cloning) updateLink(ctx context.Context, first *firstLink) error {
 
 // dropFormerNames removes the names that may not have had a file in its newest state. It fails unless the others are all that the
 // file then had, since the clone could otherwise lack a link.
-func (c *cloning) dropFormerNames(ctx context.Context, newest *original, names map[copyName]state) error {
+func (c *cloning) dropFormerNames(ctx context.Context, newest *original, names map[copyName]linkName) error {
 	var former []copyName
 	for at, found := range names {
-		if found == newest.state() {
+		if found.state == newest.state() {
 			continue
 		}
 		if stayed, err := c.nameHasStayed(ctx, c.copies[at.dir], at.name, &newest.Attr); err != nil {
@@ -177,7 +210,10 @@ func (c *cloning) updateCopy(ctx context.Context, first *firstLink, newest *orig
 	if asCopied.Atime, asCopied.Mtime = made.Atime, made.Mtime; err != nil || stateOf(&asCopied, had...) != first.copied {
 		return cmp.Or(err, errLinkChanged)
 	}
-	changes, last := xattrChanges(had, newest.xattrs), fsop.SetAttr{Ino: first.ino, Atime: &newest.Atime, Mtime: &newest.Mtime}
+	changes, last := xattrChanges(had, newest.xattrs), fsop.SetAttr{Ino: first.ino}
+	if made.Atime != newest.Atime || made.Mtime != newest.Mtime { // To set them would also accept a lost write.
+		last.Atime, last.Mtime = &newest.Atime, &newest.Mtime
+	}
 	if len(changes) > 0 && !c.user.Privileged() && made.Mode&syscall.S_IWUSR == 0 {
 		last.Mode = &made.Mode
 		_, err = c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: first.ino, Mode: new(made.Mode | syscall.S_IWUSR)})

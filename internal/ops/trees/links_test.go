@@ -120,3 +120,37 @@ func TestANewLinkInACloneHasTheTagsAndTimesThatItHasHad(t *testing.T) {
 		})
 	}
 }
+
+func TestACloneHasHardLinksThatAllMovedBehindItsWalk(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("src/late", 0o755), s.tree.WriteFile("src/late/0", nil, 0o644), s.tree.Link("src/late/0", "src/late/1"), s.tree.Link("src/late/0", "src/late/2"))
+		defer trees.BeforeCopying(func(path string) {
+			for i := 0; i < 3 && strings.HasSuffix(path, "/late"); i++ {
+				time.Sleep(time.Second)
+				if err := s.tree.Rename(fmt.Sprint("src/late/", i), fmt.Sprint("src/", i)); err != nil {
+					s.Error(err)
+				}
+			}
+		})()
+		if s.must(s.job(root).Clone(s.ctx, "/src", "/copy")); s.ino("/copy/0") != s.ino("/copy/1") || s.ino("/copy/0") != s.ino("/copy/2") {
+			s.Error("the links are missing or split")
+		}
+	})
+}
+
+func TestACloneEndsBesideAJobThatKeepsLinkingOldVersions(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("src/pub", 0o755), s.tree.WriteFile("src/pub/cur", nil, 0o644))
+		for i := range 3 {
+			s.must(s.tree.WriteFile(fmt.Sprint("src/v", i), nil, 0o644), s.tree.Link(fmt.Sprint("src/v", i), fmt.Sprint("src/kept", i)))
+		}
+		var turns atomic.Int32
+		defer trees.BeforeAsking(func() {
+			if err := errors.Join(s.tree.Link(fmt.Sprint("src/v", turns.Add(1)%3), "src/pub/tmp"), s.tree.Rename("src/pub/tmp", "src/pub/cur")); err != nil {
+				s.Error(err)
+			}
+		})()
+		s.must(s.job(root).Clone(s.ctx, "/src", "/copy"))
+		s.ino("/copy/pub/cur")
+	})
+}

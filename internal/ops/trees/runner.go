@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -23,6 +24,8 @@ import (
 
 const (
 	jobsAtOnce = 8
+	// mostBuilds bounds the fresh starts of one run, if earlier runs keep taking its room.
+	mostBuilds = 4
 	// A runner reads no bytes, so it uses only the quarter of this that is for metadata.
 	runnerCacheBytes = 32 << 20
 )
@@ -72,6 +75,9 @@ func (r *running) finish(ctx context.Context) (err error) {
 	}
 	if r.run.Switch.Ino == 0 {
 		err = r.buildClone(ctx)
+		for try := 1; try < mostBuilds && errors.Is(err, syscall.EDQUOT) && r.hasRivalCopy(ctx); try++ {
+			err = r.buildClone(ctx)
+		}
 	}
 	if err == nil {
 		err = r.target.fail("make", r.makeSwitch(ctx, r.run.Switch.Private, r.target.Name))
@@ -116,6 +122,12 @@ func (r *running) buildClone(ctx context.Context) error {
 		return cmp.Or(err, source.fail("find", syscall.ENOENT))
 	}
 	return r.logSwitch(ctx, made.Ino)
+}
+
+// hasRivalCopy reports whether an earlier runner has named a copy since this one tidied up.
+func (r *running) hasRivalCopy(ctx context.Context) bool {
+	left, _ := r.copiesLeft(ctx)
+	return slices.ContainsFunc(left, func(at place) bool { return at.Name != r.privateName() })
 }
 
 func (r *running) removeTree(ctx context.Context) error {
@@ -203,12 +215,11 @@ func (r *running) beside(ctx context.Context, name string) (place, error) {
 
 var errUntidy = errors.New("an unfinished copy is left under a hidden name")
 
-// tidy removes the clones that the job's runs have left under private names.
-func (r *running) tidy(ctx context.Context) error {
+// copiesLeft returns the clones that the job's runs have left under private names.
+func (r *running) copiesLeft(ctx context.Context) (left []place, _ error) {
 	var mu sync.Mutex // It guards left.
-	var left []place
 	prefix := r.privatePrefix()
-	untidy := r.each(ctx, r.live, treejob.FolderPath, r.target.dir, func(_ context.Context, at place) error {
+	err := r.each(ctx, r.live, treejob.FolderPath, r.target.dir, func(_ context.Context, at place) error {
 		if strings.HasPrefix(at.Name, prefix) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -216,6 +227,12 @@ func (r *running) tidy(ctx context.Context) error {
 		}
 		return nil
 	})
+	return left, err
+}
+
+// tidy removes those.
+func (r *running) tidy(ctx context.Context) error {
+	left, untidy := r.copiesLeft(ctx)
 	for _, at := range left {
 		if err := r.run.Log(ctx, r.run.Switch); err != nil { // That proves that no later run had begun at the listing.
 			return err
@@ -230,7 +247,7 @@ func (r *running) tidy(ctx context.Context) error {
 		untidy = cmp.Or(untidy, uncounted.removeHidden(ctx, at.Name, at.Ino))
 	}
 	if untidy != nil {
-		return fmt.Errorf("%w, which begins with %q: %w", errUntidy, treejob.FolderPath+"/"+prefix, untidy)
+		return fmt.Errorf("%w, which begins with %q: %w", errUntidy, treejob.FolderPath+"/"+r.privatePrefix(), untidy)
 	}
 	return nil
 }

@@ -40,11 +40,13 @@ func atEachMoment(t *testing.T, script func(s studio, delay time.Duration)) {
 }
 
 // runner returns the node that runs the jobs in the root.
-func (s studio) runner() simcluster.Target {
+func (s studio) runner() simcluster.Target { return s.runnerIn(ident.Root) }
+
+func (s studio) runnerIn(dir ident.Ino) simcluster.Target {
 	router, err := s.Admin().Router(s.ctx)
 	s.must(err, router.Ready(s.ctx))
 	defer router.Close()
-	addr, _ := router.Table().Owners(ident.Root.Shard())
+	addr, _ := router.Table().Owners(dir.Shard())
 	name, _, _ := strings.Cut(addr, ":")
 	return simcluster.Target(name)
 }
@@ -193,5 +195,39 @@ func TestAVendorsJobKeepsToItsProject(t *testing.T) {
 			s.Errorf("the tree has become %v", got)
 		}
 		s.must(trees.NewJob(vendor, root).Clone(s.ctx, "/old", "/new"), trees.NewJob(vendor, root).Remove(s.ctx, "/old"))
+	})
+}
+
+func TestACloneThatJustFitsItsQuotaOutlivesItsNode(t *testing.T) {
+	withShot(t, func(s studio) {
+		const source, size = "/shot/pass3/v0/frame3", 3000
+		show := "shot"
+		for i := 0; show == "shot" || s.runnerIn(s.ino(show)) == s.runnerIn(s.ino(source)); i++ {
+			show = fmt.Sprint("show", i)
+			s.must(s.tree.Mkdir(show, 0o755))
+		}
+		projects, err := s.Admin().Projects(s.ctx)
+		s.must(err)
+		defer projects.Close()
+		_, err = projects.Create(s.ctx, show, func(project.Usage) {})
+		s.must(err)
+		_, err = projects.SetQuota(s.ctx, show, new(int64(size)), nil)
+		s.must(err)
+		s.liveBytes()
+		for delay := 11 * time.Millisecond; delay < 26*time.Millisecond; delay += 2 * time.Millisecond {
+			runner, cloned := s.runnerIn(s.ino(show)), make(chan error)
+			go func() { cloned <- s.job(root).Clone(s.ctx, source, show+"/copy") }()
+			time.Sleep(delay)
+			s.Kill(runner)
+			if err := <-cloned; err != nil {
+				s.Fatalf("after a kill at %v the clone gives %v", delay, err)
+			}
+			s.Start(runner)
+			s.must(s.AwaitSettled(s.ctx), s.tree.Remove(show+"/copy"))
+		}
+		s.must(s.job(root).Clone(s.ctx, source, show+"/copy"))
+		if err := s.job(root).Clone(s.ctx, source, show+"/other"); err == nil || !strings.Contains(err.Error(), "quota") {
+			s.Errorf("a second clone gives %v", err)
+		}
 	})
 }

@@ -53,3 +53,19 @@ func TestTheCloneOfAFileThatHasLostAWriteCannotBePublishedEither(t *testing.T) {
 		}
 	})
 }
+
+func TestAShotIsClonedThoughAHardLinkedFileHasLostAWrite(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.WriteFile("shot/frame", nil, 0o644), s.tree.Link("shot/frame", "shot/pass0/held"))
+		s.loseAWrite("shot/frame")
+		s.must(s.Admin().CreateSnapshot(s.ctx, "s", nil))
+		for source, copied := range map[string]string{"/shot": "live", "/.snapshots/s/shot": "past"} {
+			if s.must(s.job(root).Clone(s.ctx, source, copied)); s.ino(copied+"/frame") != s.ino(copied+"/pass0/held") {
+				s.Errorf("the link is split in the %s clone", copied)
+			}
+			if err := s.tree.Link(copied+"/frame", "final"); !errors.Is(err, syscall.EIO) {
+				s.Errorf("a link to the %s clone gives %v", copied, err)
+			}
+		}
+	})
+}

@@ -70,7 +70,9 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 	if node.Size, node.Mtime = size, mtime; node.Short {
 		node.ClonedShort = node.DataVersion
 	}
-	t.putInode(&node)
+	if t.putInode(&node); req.For != nil { // A runner that dies asks for no refund, so its copy is charged only once it is named.
+		t.refund(&node)
+	}
 	return fsop.Result{Attr: node.Attr, Offset: from.Size, Token: from.DataVersion}, nil
 }
 

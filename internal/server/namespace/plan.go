@@ -225,6 +225,7 @@ func (p *planner) link(l *fsop.Link) ([]Step, error) {
 	}
 	gains := &LinksStep{Add: 1, Wrote: l.Wrote.Of(l.Ino), Joins: at.dir.Project, WhenReadOnly: at.passesFixityOn(), To: at.dir.Ino}
 	gains.Gains, gains.Untagged = at.id(), target.Attr.Project == 0
+	gains.Hides = p.req.For != nil && target.Attr.Nlink > 0
 	steps := []Step{{Ino: l.Ino, Links: gains}, at.becomes(fsop.Entry{Ino: l.Ino, Type: target.Attr.Type()})}
 	if gains.Publishes = l.Replaces != 0; gains.Publishes {
 		steps = append([]Step{at.unlinks()}, steps...)

@@ -83,7 +83,7 @@ type LinksStep struct {
 	WasWhenReadOnly bool
 	// From and To are the folders in which it loses and gets a name, or zero.
 	From, To ident.Ino
-	// Hides is set if a job moves it to a private name, or a clone to a free one. Neither publishes anything.
+	// Hides is set if a job moves it to a private name, or gives a clone a free one. Neither publishes anything.
 	Hides bool
 	// Loses and Gains are its names in From and To, or zero.
 	Loses, Gains project.NameID
