@@ -21,6 +21,7 @@ The vendor may still save what it wrote under a lease, and give up its locks.
 
 At first a file had no list if it had joined at level 4, came from a repair, had over 1,024 names, or had doubted eight look-ups in a row. Each of those, and a salvage or a restore, now marks its shard.
 The root's shard then searches the tree's entries for the names of such a shard's files, and a file accepts the result if its names have stood still (`shard/relist.go`). Too many names become a count, which is exact once no adoption runs.
+A tester then showed that half of a rename leaves a wrong list, so that a file could also leave too soon. A repair therefore ends with a search for the files of all projects, which takes such a file back in.
 Nodes forget their tables of members at level 5, and keep such files out of them until the search is over.
 
 | Option for those | Verdict |
@@ -31,11 +32,11 @@ Nodes forget their tables of members at level 5, and keep such files out of them
 | Let each shard search for its own files | Every shard would read all the tree's entries. |
 | One search for all shards | Chosen, and the only one built. |
 
-**What stays open.** Level 4 has no place for a list, so the bug lasts until the upgrade is finalized and the search is over. So it does for the seconds after a repair.
+**What stays open.** Level 4 has no place for a list, so the bug lasts until the upgrade is finalized and the search is over. So it does between a salvage and its repair.
 The search waits for adoptions, and a file whose names never rest waits for a later one. To hold its names would stall jobs for as long as a search takes. A file in `lost+found` stays in its project, so that it can be moved back.
 
 **Cost.** From the code: 9 bytes in the inode for each listed name, and a question to the file's owner for each request of a vendor for such a file. An adoption takes a local look-up for each file that was ever renamed, and a second call for its batch.
 A vendor's open descriptor gives ESTALE once the file has left.
 A marked shard reads its inodes once. Its files that were ever renamed or linked cost a reading of its own entries, and those with names on other shards one of all entries for each 65,536 of them. This was not timed on a large tree.
 
-**Tests.** `mount.TestAFileLeavesAProjectWithItsLastNameThere`, and those in `shard/stakes_test.go`. Of them, the three of the search were seen to fail without it, and `TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized` is marked.
+**Tests.** `mount.TestAFileLeavesAProjectWithItsLastNameThere`, and those in `shard/stakes_test.go`. Of them, the four of the search were seen to fail without it, and `TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized` is marked.

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -54,4 +56,17 @@ func (r *repairer) tagStrays(ctx context.Context) error {
 		r.did(r.tree.paths(stray.Ino)[0], "put it into its folder's project")
 	}
 	return nil
+}
+
+// relist tells each file in a project which of its names are there, since half of a rename leaves it with a wrong one.
+func (r *repairer) relist(ctx context.Context) error {
+	hasProjects := false
+	for _, claim := range r.tree.claims {
+		hasProjects = hasProjects || claim.Project != 0
+	}
+	if !hasProjects || !level.Stakes.Open(r.Router.Table().Level) {
+		return nil
+	}
+	_, err := ask(ctx, r.checker, project.RelistAll, ident.Root.Shard(), &wire.Empty{})
+	return err
 }

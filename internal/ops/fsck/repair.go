@@ -65,7 +65,7 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 		if afresh, err = r.round(ctx); err != nil {
 			return r.done, err
 		} else if !afresh && len(doubtful) == 0 {
-			err = errors.Join(r.tagStrays(ctx), r.finish(ctx, began))
+			err = errors.Join(r.tagStrays(ctx), r.relist(ctx), r.finish(ctx, began))
 			return r.done, err
 		}
 	}

@@ -24,8 +24,10 @@ var (
 	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Admin}
 	// TagNames is Tag with the names of those inodes, and needs level.Stakes. It returns those that must be looked up again.
 	TagNames = wire.Method[MetNames, MetNames]{ID: 668, Name: "tag-names", Role: creds.Node, Lane: wire.Bulk}
-	// BeginRelisting asks the root's shard to find the names of all unlisted files. It and the next two need level.Stakes.
+	// BeginRelisting asks the root's shard to find the names of all unlisted files. It and the next three need level.Stakes.
 	BeginRelisting = wire.Method[wire.Empty, wire.Empty]{ID: 666, Name: "begin-relisting", Role: creds.Node}
+	// RelistAll has it find those of all files in projects, and returns once they have been told.
+	RelistAll = wire.Method[wire.Empty, wire.Empty]{ID: 682, Name: "relist-all", Role: creds.Admin, Lane: wire.Bulk}
 	// Unlisted fills in a page of those files.
 	Unlisted = wire.Method[UnlistedPage, UnlistedPage]{ID: 667, Name: "unlisted-files", Role: creds.Node, Lane: wire.Bulk}
 	// Relist tells files their names, and returns those whose names have changed meanwhile.
@@ -103,6 +105,8 @@ type UnlistedPage struct {
 	Files []File
 	// AsOf is a record that comes after all that the page shows. It is zero if the shard has no such files.
 	AsOf ident.Pos
+	// All takes every file in a project for one.
+	All bool
 }
 
 // File is a file, with the names that were found for it after its record Named.

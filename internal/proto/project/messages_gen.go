@@ -1734,8 +1734,8 @@ func (z *Totals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UnlistedPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -1759,6 +1759,7 @@ func (z *UnlistedPage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "AsOf")
 		return
 	}
+	o = msgp.AppendBool(o, z.All)
 	return
 }
 
@@ -1820,6 +1821,14 @@ func (z *UnlistedPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.All, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "All")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1838,6 +1847,6 @@ func (z *UnlistedPage) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += z.AsOf.Msgsize()
+	s += z.AsOf.Msgsize() + msgp.BoolSize
 	return
 }

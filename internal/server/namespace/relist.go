@@ -29,9 +29,9 @@ func (t *Txn) doubt(node *inode) {
 }
 
 // Unlisted answers project.Unlisted, and changes nothing.
-func (t *Txn) Unlisted(from ident.Ino) (*project.UnlistedPage, error) {
+func (t *Txn) Unlisted(from ident.Ino, all bool) (*project.UnlistedPage, error) {
 	page, seen := &project.UnlistedPage{}, 0
-	if !t.Summary.HasUnlisted() {
+	if !t.Summary.HasUnlisted() && (!all || !t.Summary.HasAccounts) {
 		return page, nil
 	}
 	page.AsOf = t.pos
@@ -98,7 +98,9 @@ func (t *Txn) restake(node inode, names []project.Name, settled []ident.Project)
 		if !node.setStake(id, in[id]) {
 			node.setCount(id, uint32(len(in[id])))
 		}
-		if len(in[id]) > 0 && node.Project != 0 {
+		if len(in[id]) > 0 && node.Project == 0 { // A wrong stake has made it leave.
+			t.tag(&node, id)
+		} else if len(in[id]) > 0 {
 			t.addClaim(&node, id)
 		}
 	}

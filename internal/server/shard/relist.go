@@ -41,6 +41,7 @@ type relisting struct {
 
 func (h *Host) serveRelisting() {
 	handleAs(h, project.BeginRelisting, func(*wire.Empty) ident.Shard { return ident.Root.Shard() }, accountant.beginRelisting)
+	handleAs(h, project.RelistAll, func(*wire.Empty) ident.Shard { return ident.Root.Shard() }, accountant.relistAll)
 	handleAs(h, project.Unlisted, func(p *project.UnlistedPage) ident.Shard { return p.Shard }, accountant.tellUnlisted)
 	handleAs(h, project.Relist, func(r *project.Relisting) ident.Shard { return r.Shard }, accountant.relist)
 }
@@ -75,9 +76,28 @@ func (o accountant) beginRelisting(context.Context, *wire.Empty) (*wire.Empty, e
 	return &wire.Empty{}, nil
 }
 
+// relistAll ends a repair. A salvage of a folder's shard leaves no doubt on the shards of its files.
+func (o accountant) relistAll(ctx context.Context, _ *wire.Empty) (*wire.Empty, error) {
+	wire.WillWait(ctx)
+	r := &relister{host: o.host, asOf: map[ident.Shard]ident.Pos{}, all: true}
+	pauses := retry.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
+	for until := o.host.Clock.Now().Add(time.Minute); o.host.Clock.Now() < until; {
+		ready, err := r.survey(ctx)
+		if err == nil && !ready {
+			err = pauses.Wait(ctx)
+		}
+		if err != nil {
+			return nil, err
+		} else if ready {
+			return &wire.Empty{}, r.run(ctx)
+		}
+	}
+	return nil, wire.Errorf(wire.Invalid, "the files of projects cannot be checked while a project is being made: repeat the repair once that is over")
+}
+
 func (o accountant) tellUnlisted(ctx context.Context, req *project.UnlistedPage) (page *project.UnlistedPage, _ error) {
 	err := o.updateCommitted(ctx, func(t *namespace.Txn) (err error) {
-		page, err = t.Unlisted(req.From)
+		page, err = t.Unlisted(req.From, req.All)
 		return err
 	})
 	return page, err
@@ -104,6 +124,7 @@ func (o accountant) relist(ctx context.Context, req *project.Relisting) (*projec
 // relister is one relisting of the tree.
 type relister struct {
 	host    *Host
+	all     bool // It is as in project.UnlistedPage.
 	settled []ident.Project
 	asOf    map[ident.Shard]ident.Pos // It has the shards that will be done once the files in pending are.
 	pending []project.File
@@ -119,7 +140,7 @@ func (r *relister) run(ctx context.Context) error {
 		r.asOf[shard] = 0
 		for page, more := (&project.UnlistedPage{}), true; more && !r.host.quiesced.Load(); more = page.From != 0 {
 			var err error
-			if page, err = ask(ctx, r.host, project.Unlisted, shard, &project.UnlistedPage{Shard: shard, From: page.From}); err != nil {
+			if page, err = ask(ctx, r.host, project.Unlisted, shard, &project.UnlistedPage{Shard: shard, From: page.From, All: r.all}); err != nil {
 				return err
 			}
 			if asOf == 0 {
@@ -146,7 +167,7 @@ func (r *relister) survey(ctx context.Context) (ready bool, _ error) {
 		return false, err
 	}
 	for _, account := range totals.Accounts {
-		if account.Adopting {
+		if account.Adopting || account.Queued != account.Visited {
 			return false, nil
 		} else if account.Exists {
 			r.settled = append(r.settled, account.Project)

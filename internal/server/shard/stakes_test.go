@@ -168,6 +168,26 @@ func TestAFileThatARepairHasPutIntoAProjectLeavesToo(t *testing.T) {
 	})
 }
 
+func TestARepairMendsTheListOfAFileThatWasHalfRenamed(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 98, Shards: 2}, func(w world) {
+		c, operator := w.client("artist"), w.Admin()
+		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
+		w.addName(c, texture, show, "a")
+		vendor, entry := w.vendor(w.adopt("show").ID), fsop.Entry{Ino: texture, Type: syscall.S_IFREG}
+		router, err := operator.Router(w.ctx)
+		w.must(err)
+		defer router.Close()
+		for _, half := range []audit.RepairRequest{{Add: &audit.Name{Dir: show, Name: "b", Entry: entry}}, {Drop: &audit.Name{Dir: show, Name: "a", Entry: entry}}} {
+			_, err = route.Call(w.ctx, router, operator.Client, audit.Repair, show.Shard(), &half)
+			w.must(err)
+		}
+		_, err = fsck.Repair(w.ctx, fsck.Options{Client: operator.Client, Router: router})
+		if w.must(errors.Join(err, c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "b"}))); w.mayChmod(vendor, texture) {
+			w.Error("the vendor changes the file")
+		}
+	})
+}
+
 func TestAFileWithVeryManyNamesLeavesWithTheLast(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 96, Shards: 2}, func(w world) {
 		c := w.client("artist")
