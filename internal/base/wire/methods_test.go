@@ -52,7 +52,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"Client", "testify", "That the sender saw the position committed. If the log lacks it, a lie makes the shard wait for a salvage."},
 	{"Admin", "identify witness fetch-config reread-config survey observe slow-calls flush ship-events audit-shard audit-page audit-names audit-inode audit-publications audit-version last-salvage audit-journal journal.Inspect journal.Extract",
 		"An operator may read everything, and have the nodes do their usual work sooner."},
-	{"Admin", "sum-usage adopt-folder tag set-quota change-policy", "An operator may see the usage, make projects, limit them and set the tree's policy."},
+	{"Admin", "sum-usage adopt-folder relist-all tag set-quota change-policy", "An operator may see the usage, make projects, limit them and set the tree's policy."},
 	{"Admin", "ask finalize repair lost-and-found", "An operator may drain, stop, evict, revoke, finalize and repair. The planner and the owners check each against their own state."},
 }
 
