@@ -12,3 +12,4 @@ A model tried these with the packaged settings, and with the clients of Linux 6.
 | Samba refuses names that begin with `._` | Reproduced and fixed, as [H27](bugs/H27-samba-refuses-some-names.md). |
 | `del *` reports an error beside a `._` file | Reproduced. It is what is left of [H27](bugs/H27-samba-refuses-some-names.md). |
 | Ganesha with more than 16 groups | Not tried. |
+| The two tests of a gateway that stops fail by chance | Not repeated. Each passed 26 times under the race detector, with up to ten at once on three processors. Six of those were with Samba 4.25.4 and Ganesha 15.13. |

@@ -18,7 +18,8 @@ At first the client then failed to say that it had given the file up, as a teste
 
 **What is left, and why.** A workstation closes the file of a killed `cp` by the same request as a finished one. Ganesha also closes the files of a workstation that has died or rebooted, and does nothing else that the mount could see.
 In a trace of Ganesha 4.3, one thread made both kinds of `close`, with its sockets open. It removed its record of the rebooted client only after that call had returned.
-The mount could let no gateway's close publish. That was not built, since every finished copy of a read-only file would then silently stay mutable.
+We built a mount that lets no close by Ganesha publish. The reboot's test passed, but a finished copy then silently stayed mutable, so we took that out.
+A default that refused a gateway's new read-only files would stop every `cp` of one into such a folder, which 0.4.0 allows. That was reasoned.
 
 Ganesha 4.3 refuses a new open for writing of a read-only file, even to its owner. So a client that must open its file again after a restart gets EACCES ([H33](H33-ganesha-refuses-an-owners-reopening.md)).
 

@@ -11,6 +11,9 @@
 Samba 4.25 can be made to offer persistent handles all the same, with `persistent handles = yes` and `smb3 share cap:CONTINUOUS AVAILABILITY = yes`. Linux then mounted with `persistenthandles`, and its write still landed in the worker's file.
 No default can refuse just this use, since the reopening looks like any other open.
 
+The mount could refuse the first open of such a name after one of Samba's processes has died. We tried that by taking the name away for one write, with Linux 6.12 and Samba 4.25.4. That write returned 0, the next gave EIO, and the third landed in the worker's file.
+The client tries again for as long as the descriptor lives, and never says that it has closed it. So a refusal would have to shut that workstation out of the name for good.
+
 The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports.
 
 **Test.** `packaging.TestADescriptorKeepsItsFileWhenSMBReconnects`. It is marked, and needs Linux's clients, so CI skips it.

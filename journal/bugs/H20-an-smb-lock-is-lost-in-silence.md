@@ -10,6 +10,8 @@
 
 With persistent handles forced on, as for [H14](H14-an-smb-descriptor-changes-its-file.md), the lock bound a worker again once the client had reconnected. But it ends with Samba's process. With Samba 4.25.4 on ext4 and Linux 6.12, a waiting rival got the lock in that gap and wrote, and the client's next write undid that with no error.
 
-The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports. A default that refused locks over SMB would stop every program that uses them, and was not tried.
+The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports. A default that refused locks over SMB would stop every program that uses them, and was not built.
+
+Refusing the first reopening failed as it did for H14. One write returned 0, the next gave EIO, and the third undid the worker's.
 
 **Test.** `packaging.TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt`. It is marked, and needs Linux's clients, so CI skips it.
