@@ -21,8 +21,13 @@ func vendorOf(t *testing.T, cluster *simcluster.Cluster, folder string) creds.Id
 
 // dialAs returns a client with a new credential, which acts as root.
 func dialAs(t *testing.T, cluster *simcluster.Cluster, holder creds.Identity) *client.FS {
+	return dialWithCache(t, cluster, holder, 0)
+}
+
+func dialWithCache(t *testing.T, cluster *simcluster.Cluster, holder creds.Identity, bytes int64) *client.FS {
 	inner := must(fsclient.Dial(t.Context(), fsclient.Options{
 		Addrs: cluster.Addrs(), Credential: must(cluster.Issue(holder)), Network: cluster.Net.Host(holder.Name), Clock: cluster.Clock(holder.Name),
+		CacheBytes: bytes,
 	}))
 	return must(client.Dial(fsclient.Provide(t.Context(), inner), client.Options{})).WithUser(client.User{})
 }

@@ -47,12 +47,12 @@ Some fixes' tests had never been seen to fail. So we took each part of those fix
 | F10 | The successor's close, and the publishing of an abandoned file | A test fails for each. |
 | Q6 | The successor's refund, and that of an ending client | A test fails for each. |
 | W3, F5, F11, F15, F17 | The fix | The tests fail. |
-| M7 | The bound on pages | The test fails. The priority and the sweep have only their measurements. |
-| F7 | The ordinary timeout | The test fails. It then hung on its frozen mount, which is mended. The extra drop at a lapse was not taken out. |
+| M7 | The bound on pages, the priority, and the sweep | A test fails for each. The last two had only their measurements, until a test starved every ordinary drop. |
+| F7 | The ordinary timeout, and the extra drop at a lapse | A test fails for each. The first then hung on its frozen mount, which is mended. The second must hold the lapse before its raise. |
 | F32 | Each of its three parts | The second had no test, and now has one that fails. |
 | R6 | The seal's version, and the raising of the level | The second had no test. `fsck.TestASalvageRaisesAConfigurationThatIsBelowItsShardsLevel` now fails without it. |
-| F13 | The descriptor's version, and the refusal of ESTALE | The test fails for the first. No salvage reaches the second, since the owner checks the version before the inode. |
-| F14 | The errors of `ReadDir`, of `FS.Snapshot` and of an entry's `Info` | The tests fail for the first two. The third has no test: three tries at one passed without it. |
+| F13 | The descriptor's version, and the refusal of ESTALE | A test fails for each. No salvage reaches the second, so its test names a file that does not exist. |
+| F14 | The errors of `ReadDir`, of `FS.Snapshot` and of an entry's `Info` | A test fails for each. The third needs a folder that overflows the client's cache. |
 
 ## A third pass
 Three more testers found 16 bugs in parts that had had little testing: autofs, nested transfers, storage classes, slowing and the autoscaler. Four others then tried the fixes.

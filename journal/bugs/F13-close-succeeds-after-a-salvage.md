@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `client.TestACloseThatWaitsForASalvagePublishesNothing`.
+**Test.** `client.TestACloseThatWaitsForASalvagePublishesNothing` and `fsclient.TestTheCloseOfAFileThatIsGoneFailsOnlyIfItWasWritten`.

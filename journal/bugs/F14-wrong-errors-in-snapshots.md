@@ -10,4 +10,4 @@
 
 **Cost.** None, since the root would have been read next.
 
-**Test.** `client.TestAFolderOfADeletedSnapshotIsStale` and `TestASnapshotFromBeforeItsProjectDoesNotExistForAVendor`.
+**Test.** `client.TestAFolderOfADeletedSnapshotIsStale`, `TestAnEntryOfADeletedSnapshotIsStale` and `TestASnapshotFromBeforeItsProjectDoesNotExistForAVendor`.

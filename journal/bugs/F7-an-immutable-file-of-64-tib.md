@@ -11,3 +11,4 @@
 **Cost.** `stat` of such a file asks the mount once a second until it is closed.
 
 **Test.** `mount.TestTheKernelDoesNotKeepTheSizeOfAFileThatBecameImmutableWhileOpen`. A first test looked after the raise, and passed without the fix: the false size shows only during the raise.
+`TestALapseTakesTheAttributesThatAnImmutableFileGotBeforeItsOpen` fails without the drop at a lapse.

@@ -13,7 +13,7 @@ The mount now lowers the backing file's size whenever it takes a lease on a size
 
 **Cost.** A truncation waits for one look-up on each mount that has had pages of the open file, and for 500 ms at most. That was reasoned, and not timed.
 
-**Why the rest is open.** A mount that is cut off through both the truncation and the rewrite never learns of the size in between. FUSE reports no `mmap`, so such mappings cannot be refused either. A mount without backing files has not changed.
+**Why the rest is open.** A mount that is cut off through both the truncation and the rewrite never learns of the size in between. FUSE reports no `mmap`, so such mappings cannot be refused either. A mount without backing files lowers the kernel's own size, which discarded the page in 10 runs of 10. But the truncation waits for that only briefly, for the reasons in [A25](A25-a-mapped-files-truncation-shows-late.md).
 
 By its source, NFS does the same: `nfs_vmtruncate` calls `truncate_pagecache` for its own truncation, and another client's only reaches `invalidate_inode_pages2`, which spares private copies. POSIX leaves it open whether a private mapping shows later changes of its file.
 

@@ -47,4 +47,4 @@ It is still a race, and a mount without root has no real-time priority. A drop t
 
 **Cost.** A lapse takes processors from the jobs while it drops. A job that keeps using more than the bound fills its pages again and again; immutable files do not count. Neither was measured.
 
-**Test.** `mount.TestPagesPastWhatALapseCouldDropAreDroppedEarly` shows the bound. The priority and the sweep change only how long a drop takes, so the table is their evidence.
+**Test.** `mount.TestPagesPastWhatALapseCouldDropAreDroppedEarly` shows the bound. `TestALapseDropsPagesThoughJobsHaveAllTheProcessors` holds back every drop at an ordinary priority, and fails without the priority or the sweep.

@@ -15,7 +15,11 @@ The kernel tells a mount of a program's end only afterwards, so the mount first 
 **The other order.** A mount that has a file open for writing holds a second lease, and the first start on another mount holds a roll call of that. Each side asks only after its own grant, so one of two who race sees the other. A writer's roll call takes the runners' leases away, so a later start asks again. A mount asks whatever the file's mode, which covers `chmod -x`.
 A create takes the lease only if the file is executable, at this mount's `chmod +x`, or once the file has been open for 200 ms. So a small file costs no more than before.
 
-**What remains.** A writer gets in while the running mount is cut off or frozen for longer than its lease, since to wait for it would let one dead worker stop every build. It also gets in just after a failover, before that mount has reached the new owner. A new owner could wait one lease before it answers, but that would nearly double a failover's stall for every writer.
+**After a failover** a writer used to get in before the running mount had reached the new owner. We had passed over a wait of one lease, since it would nearly double every writer's stall. But only a file that is executable, and has not been written since, needs it.
+So the open of such a file for writing now waits until 3 s after the takeover (`checkNotRun` in `server/shard/rollcalls.go`). A handoff carries the leases, and costs no wait. A start does not wait, so it can still miss another mount's writer then.
+The first writer after a restart of all nodes got in 3 times of 3 without the wait, and in none of 23 with it.
+
+**What remains.** A writer gets in while the running mount is cut off or frozen for longer than its lease, since to wait for it would let one dead worker stop every build. So it does if that mount takes over 3 s to reach a new owner, or if the shard is handed on within that time.
 The Go client, and a truncation by name, ask only about executable files and take no lease.
 
 **Failing afterwards.** A program whose file has been changed all the same now gets SIGBUS at its next fault, where it ran parts of two versions (`checkNotOverwritten`). The mount compares the file's size and chunks with those at the start, from its own cache.

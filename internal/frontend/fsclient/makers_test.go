@@ -27,3 +27,14 @@ func TestTheReadOnlyFileOfAnInterruptedMakerIsPublishedOnlyOnRequest(t *testing.
 		}
 	})
 }
+
+func TestTheCloseOfAFileThatIsGoneFailsOnlyIfItWasWritten(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		made := must(p.b.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "wood", Mode: syscall.S_IFREG | 0o444}))
+		purged := made.Ino + 1<<32 // The shard has no row for it.
+		idle, written := p.a.Open(purged), p.a.Open(purged)
+		written.RelyOn(made.Version)
+		p.want(idle.NoteClosed(ctx), nil)
+		p.want(written.NoteClosed(ctx), syscall.ESTALE)
+	})
+}

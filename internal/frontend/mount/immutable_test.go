@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -320,10 +321,36 @@ func TestTheKernelDoesNotKeepTheSizeOfAFileThatBecameImmutableWhileOpen(t *testi
 	stat()
 	coolDown()
 	stat()
-	b.freeze(t)
-	defer b.signal(t, unix.SIGCONT)
+	wantEqual(t, "whether stat has returned without the mount", b.statsWhileFrozen(file), false)
+}
+
+func (f folder) statsWhileFrozen(file *os.File) bool {
+	f.freeze(f.t)
+	defer f.signal(f.t, unix.SIGCONT)
 	coolDown()
-	thaw := time.AfterFunc(200*time.Millisecond, func() { _ = b.process.Process.Signal(unix.SIGCONT) })
-	stat()
-	wantEqual(t, "whether stat has returned without the mount", thaw.Stop(), false)
+	thaw := time.AfterFunc(200*time.Millisecond, func() { _ = f.process.Process.Signal(unix.SIGCONT) })
+	must(f.t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_SIZE, new(unix.Statx_t)))
+	return thaw.Stop()
+}
+
+func TestALapseTakesTheAttributesThatAnImmutableFileGotBeforeItsOpen(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptOpens, mount.RuleNoGates)
+	a.mkdirs("textures")
+	a.write("textures/wood", "texture")
+	a.makeImmutable("textures")
+	b.stat("textures/wood")
+	coolDown()
+	b.stat("textures/wood")
+	file, view := b.mapFile("textures/wood", os.O_RDONLY, 7)
+	wantEqual(t, "the mapped byte", peek(view, 0), "t")
+	gate := mount.GatePath(b.dir, mount.AtDrop, "pages") // It holds the lapse before its raise, which ends the timeout too late.
+	must(t, os.WriteFile(gate, nil, 0o644))
+	defer os.Remove(gate)
+	eventually(t, "a lapse has made stat ask the mount", func() bool {
+		b.freeze(t)
+		time.Sleep(clock.LeaseTerm)
+		b.signal(t, unix.SIGCONT)
+		time.Sleep(time.Second)
+		return !b.statsWhileFrozen(file)
+	})
 }

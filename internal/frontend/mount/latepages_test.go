@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -12,7 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -124,6 +128,39 @@ func TestPagesPastWhatALapseCouldDropAreDroppedEarly(t *testing.T) {
 		wantEqual(t, "the mapped byte", peek(view, at), "o")
 	}
 	eventually(t, "the first page is gone", func() bool { return !isResident(t, view) })
+}
+
+func TestALapseDropsPagesThoughJobsHaveAllTheProcessors(t *testing.T) {
+	var mayHurry bool
+	must(t, thread.Unovertaken(func(thread.ID) error { mayHurry = mount.IsRealTime(); return nil }))
+	if !mayHurry {
+		t.Skip("this needs real-time priority")
+	}
+	f := startFarm(t)
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	must(t, err)
+	starved := folder{startMountWith(t, f.Cluster, dir, f.CredentialFile(creds.Client), mount.RuleNoGates), t, dir}
+	mapped := func(name string, size int) []byte {
+		starved.write(name, strings.Repeat("o", size))
+		_, view := starved.mapFile(name, os.O_RDONLY, size)
+		return view
+	}
+	large, small := mapped("large", 2<<20), make([][]byte, 8*33) // The leases of over 32 end together, however they are spread over the shards.
+	for i := range small {
+		small[i] = mapped(fmt.Sprint(i), 1)
+	}
+	gate := mount.GatePath(dir, mount.AtDrop, "pages")
+	for _, view := range append(small, large) {
+		for at := 0; at < len(view); at += pageBytes {
+			wantEqual(t, "the mapped byte", peek(view, at), "o")
+		}
+	}
+	must(t, os.WriteFile(gate, nil, 0o644))
+	f.fault(devcluster.Pause, "nodes")
+	defer func() { must(t, os.Remove(gate)); f.fault(devcluster.Resume, "nodes") }()
+	isGone := func(view []byte) bool { return !isResident(t, view) }
+	eventually(t, "the large file's first page is gone", func() bool { return isGone(large) })
+	eventually(t, "small files have been swept", func() bool { return slices.ContainsFunc(small, isGone) })
 }
 
 func TestAMappingFailsThatHasMissedAChangeWhichIsUndoneByNow(t *testing.T) {

@@ -93,6 +93,7 @@ func (p *pages) sweep(files []*node) {
 	p.background.Go(func() {
 		defer close(swept)
 		_ = thread.Unovertaken(func(thread.ID) error { // it returns this function's error
+			beforeDropping()
 			for _, n := range files {
 				p.sweepFile(n)
 			}
