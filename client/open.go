@@ -37,11 +37,15 @@ func (f *FS) open(name string, flag int, mode uint32) (*File, error) {
 		if at.wantDir {
 			return nil, syscall.EISDIR
 		}
-		attr, err := f.create(at, mode, "")
+		writes := flag&syscall.O_ACCMODE != os.O_RDONLY
+		attr, err := f.create(at, fsop.Create{Mode: mode, WillClose: writes})
 		if err != nil {
 			return nil, err
 		}
 		file := f.newFile(name, flag, &attr)
+		if writes {
+			file.inner.WillClose(true)
+		}
 		if attr.Fixed&fsop.Unclosed != 0 {
 			file.inner.BeMaker()
 		}
@@ -106,6 +110,7 @@ func (f *FS) openExisting(name string, flag int, t target) (*File, error) {
 		file.inner.OpenedAs(t.dir, t.name, attr.Size)
 	} else if !isDir {
 		f.client.ExpectName(fsop.NameKey(t.dir, t.name), attr.Ino)
+		file.inner.WillClose(false)
 	}
 	if flag&os.O_TRUNC != 0 {
 		if _, err := file.inner.SetAttr(f.ctx, f.user, fsop.SetAttr{Size: new(uint64(0))}); err != nil {

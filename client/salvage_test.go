@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
@@ -23,9 +24,7 @@ func TestSyncTellsOfASalvage(t *testing.T) {
 		defer unborn.Close()
 		expect(t, frame.Sync(), nil)
 
-		cluster.Wipe(simcluster.AllNodes)
-		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
-		cluster.Start(simcluster.AllNodes)
+		loseJournals(t, cluster)
 		expect(t, frame.Sync(), syscall.EIO)
 		expect(t, unborn.Sync(), syscall.ESTALE)
 	})
@@ -94,9 +93,7 @@ func TestACloseThatWaitsForASalvagePublishesNothing(t *testing.T) {
 		var shortErr, unbornErr error
 		closes.Go(func() { shortErr = short.Close() })
 		closes.Go(func() { unbornErr = unborn.Close() })
-		cluster.Wipe(simcluster.AllNodes)
-		expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
-		cluster.Start(simcluster.AllNodes)
+		loseJournals(t, cluster)
 		cluster.Heal("a")
 		closes.Wait()
 		expect(t, shortErr, syscall.EIO)
@@ -104,4 +101,72 @@ func TestACloseThatWaitsForASalvagePublishesNothing(t *testing.T) {
 			t.Error("the short file is immutable")
 		}
 	})
+}
+
+// The lost writes have left no trace, and their writer never reaches the salvaged shard.
+func TestNobodyPublishesAFileThatACheckpointHasCaughtHalfWritten(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		for _, name := range []string{"whole", "emptied", "extended"} {
+			expect(t, a.WriteFile(name, []byte("old"), 0o644), nil)
+		}
+		time.Sleep(time.Second)
+		halves := []*client.File{
+			must(a.Create("empty")), must(a.Create("new")), must(a.Create("emptied")), must(a.OpenFile("extended", os.O_WRONLY|os.O_APPEND, 0)),
+		}
+		must(halves[1].Write([]byte("kept")))
+		must(halves[3].Write([]byte("kept")))
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		for _, file := range halves {
+			must(file.Write([]byte("lost")))
+			expect(t, file.Close(), nil)
+		}
+		expect(t, a.Close(), nil)
+		loseJournals(t, cluster)
+
+		expect(t, b.Rename("whole", "frame"), nil)
+		for _, file := range halves {
+			expect(t, b.Rename(file.Name(), "frame"), syscall.EIO)
+			expect(t, b.Link(file.Name(), "link"), syscall.EIO)
+			expect(t, b.Truncate(file.Name(), must(b.Stat(file.Name())).Size()), nil)
+			expect(t, b.Rename(file.Name(), "frame"), nil)
+		}
+	})
+}
+
+func TestAWholeFileCanBePublishedThoughASalvageHasLostItsClose(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		files := []*client.File{must(a.Create("own")), must(a.Create("other")), must(a.Create("empty"))}
+		must(files[0].Write([]byte("kept")))
+		must(files[1].Write([]byte("kept")))
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		time.Sleep(time.Minute) // The client hears that its writes are in the bucket.
+		for _, file := range files {
+			expect(t, file.Close(), nil)
+		}
+		time.Sleep(100 * time.Millisecond)
+		loseJournals(t, cluster)
+
+		expect(t, a.Rename("own", "frame"), nil)
+		time.Sleep(time.Minute)
+		expect(t, b.Rename("other", "frame"), nil)
+		expect(t, b.Rename("empty", "frame"), nil)
+	})
+}
+
+func TestAClientThatEndsLeavesNoFileBarredByALaterSalvage(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		must(must(a.Create("open")).Write([]byte("kept")))
+		expect(t, a.WriteFile("closed", []byte("kept"), 0o644), nil)
+		expect(t, a.Close(), nil)
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		loseJournals(t, cluster)
+		expect(t, b.Rename("open", "frame"), nil)
+		expect(t, b.Rename("closed", "frame"), nil)
+	})
+}
+
+func loseJournals(t *testing.T, cluster *simcluster.Cluster) {
+	cluster.Wipe(simcluster.AllNodes)
+	expect(t, must(salvage.Examine(t.Context(), cluster.Bucket, ident.SeededRandom(1), nil)).Apply(t.Context()), nil)
+	cluster.Start(simcluster.AllNodes)
 }

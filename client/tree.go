@@ -30,7 +30,7 @@ func (f *FS) changeAt(path string, change func(place) error) error {
 
 func (f *FS) make(path string, mode uint32, linkTarget string) error {
 	return f.changeAt(path, func(at place) error {
-		_, err := f.create(at, mode, linkTarget)
+		_, err := f.create(at, fsop.Create{Mode: mode, Target: linkTarget})
 		return err
 	})
 }
@@ -63,11 +63,12 @@ func (f *FS) Symlink(oldname, newname string) error {
 	return f.linkError("symlink", oldname, newname, f.make(newname, syscall.S_IFLNK|0o777, oldname))
 }
 
-func (f *FS) create(at place, mode uint32, linkTarget string) (fsop.Attr, error) {
-	if err := f.mayMake(at, mode&syscall.S_IFMT); err != nil {
+func (f *FS) create(at place, op fsop.Create) (fsop.Attr, error) {
+	if err := f.mayMake(at, op.Mode&syscall.S_IFMT); err != nil {
 		return fsop.Attr{}, err
 	}
-	return f.client.Create(f.ctx, f.user, fsop.Create{Dir: at.dir, Name: at.name, Mode: mode, Target: linkTarget}.WithUmask(uint32(f.umask)))
+	op.Dir, op.Name = at.dir, at.name
+	return f.client.Create(f.ctx, f.user, op.WithUmask(uint32(f.umask)))
 }
 
 // mayMake checks what the spelling of a path says against making an entry of this type there.

@@ -44,6 +44,9 @@ var (
 	// ExactRecalls lets a shard ask for a transaction's outcome without waiting for one that still runs.
 	ExactRecalls = Gate{Current, "exact refusals by quotas"}
 
+	// Closers lets a file name the client that is writing it, until that has closed it.
+	Closers = Gate{Current, "barring files that a salvage finds half-written"}
+
 	// RollCalls lets mounts ask one another whether they write a program, and whether they have followed a folder's move.
 	RollCalls = Gate{Current, "roll calls of writers and of moved folders"}
 )

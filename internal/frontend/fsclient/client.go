@@ -129,6 +129,7 @@ type Client struct {
 	finality  finality
 	refunds   refunds
 	making    making
+	closings  closings
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
@@ -200,7 +201,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
-	c.drafts.init(&opts)
+	c.drafts.init(&opts, c.closings.isWriting)
 	c.spaces.known, c.spaces.asking = map[ident.Project]knownSpace{}, map[ident.Ino]*spaceQuestion{}
 	c.tickets.init(c.clock.Now())
 	c.tickets.evidence.save = opts.Witnessing
@@ -241,8 +242,9 @@ func (c *Client) Close() {
 		for _, ino := range c.opened.takeCharged() {
 			c.refund(ino)
 		}
+		c.closeWritten()
 	}
-	c.refunds.finish(c.life)
+	c.finishTelling()
 	c.spawnMu.Lock()
 	first := c.life.Err() == nil
 	c.stop()

@@ -35,7 +35,8 @@ type DraftRecord interface {
 // before the journals are lost, and an exiting process hears of no failure. The rename that follows then waits for the salvage,
 // and must not publish what is left.
 type drafts struct {
-	keep func(Draft) DraftRecord // nil if the client can have no successor
+	keep      func(Draft) DraftRecord // nil if the client can have no successor
+	isWriting func(ident.Ino) bool
 	// names has the files that some names have stood for. A wrong one does no harm, since an owner ignores the versions
 	// of files that a rename does not move.
 	names table[ident.Ino]
@@ -56,7 +57,8 @@ func (d *draft) save() {
 }
 
 // init takes over a predecessor's drafts.
-func (d *drafts) init(opts *Options) {
+func (d *drafts) init(opts *Options, isWriting func(ident.Ino) bool) {
+	d.isWriting = isWriting
 	d.keep, d.names.limit, d.byShard = opts.Draft, nameHintBytes, map[ident.Shard]map[ident.Ino]*draft{}
 	if opts.Predecessor != nil {
 		for saved, record := range opts.Predecessor.Drafts {
@@ -79,13 +81,20 @@ func (d *drafts) note(change *fsop.Change, file *fsop.Attr) {
 	switch {
 	case change.Create != nil && !file.IsDir():
 		d.expect(fsop.NameKey(change.Create.Dir, change.Create.Name), file.Ino)
+		if change.Create.WillClose {
+			d.wrote(fsop.FileVersion{Ino: file.Ino, Version: file.DataVersion})
+		}
 	case change.Link != nil && len(change.Link.Wrote) > 0:
 		d.expect(fsop.NameKey(change.Link.Dir, change.Link.Name), change.Link.Ino)
 	case change.Rename != nil:
 		d.renamed(change.Rename)
-	case change.Write != nil, change.Allocate != nil, change.SetAttr != nil && change.SetAttr.Size != nil:
+	case changesBytes(change):
 		d.wrote(fsop.FileVersion{Ino: file.Ino, Version: file.DataVersion})
 	}
+}
+
+func changesBytes(change *fsop.Change) bool {
+	return change.Write != nil || change.Allocate != nil || change.SetAttr != nil && change.SetAttr.Size != nil
 }
 
 func (d *drafts) expect(name fsop.Key, file ident.Ino) {
@@ -119,22 +128,29 @@ func (d *drafts) renamed(op *fsop.Rename) {
 	}
 }
 
-// settle takes in an owner's answer. It forgets the drafts that are in the bucket, and returns some of those that a salvage
-// has put in doubt.
-func (d *drafts) settle(req *fsop.DraftsRequest, reply *fsop.DraftsReply) (doubted fsop.FileVersions) {
+// told keeps the drafts of which an owner has heard until the bucket has that too.
+func (d *drafts) told(req *fsop.DraftsRequest, reply *fsop.DraftsReply) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	files := d.byShard[req.Shard]
 	for _, told := range req.Doubted {
-		if file := files[told.Ino]; file != nil && file.Version == told.Version {
-			file.Marked = max(reply.Marked, reply.SalvagedAt)
+		if file := d.byShard[req.Shard][told.Ino]; file != nil && file.Version == told.Version {
+			file.Marked = max(file.Marked, reply.Marked, reply.SalvagedAt)
 			file.save()
 		}
 	}
+}
+
+// settle takes in an owner's answer. It forgets the drafts that are in the bucket, unless their closes are yet to be told, and
+// returns some of those that a salvage has put in doubt.
+func (d *drafts) settle(req *fsop.DraftsRequest, reply *fsop.DraftsReply) (doubted fsop.FileVersions) {
+	d.told(req, reply)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := d.byShard[req.Shard]
 	for ino, file := range files {
 		if pos := file.pos(); pos < reply.SalvagedAt {
 			doubted = append(doubted, file.FileVersion)
-		} else if pos <= reply.Stored {
+		} else if pos <= reply.Stored && (file.Marked >= file.Version || !d.isWriting(ino)) {
 			if delete(files, ino); file.record != nil {
 				file.record.Delete()
 			}
@@ -156,7 +172,7 @@ func (c *Client) checkDrafts() {
 		c.spawn(func() {
 			ctx, cancel := context.WithTimeout(c.life, keepOpenEvery)
 			defer cancel()
-			req := &fsop.DraftsRequest{Shard: shard}
+			req := &fsop.DraftsRequest{Shard: shard, Client: c.id}
 			_ = c.router.Do(ctx, shard, func(ctx context.Context, addr string) error {
 				if !level.SalvagePositions.Open(c.Level()) { // No owner could tell that a write is lost.
 					c.drafts.settle(req, &fsop.DraftsReply{Stored: math.MaxUint64})

@@ -34,6 +34,8 @@ type File struct {
 	snapshot ident.Epoch
 	stream   stream
 	run      writeRun
+	// willClose is set by WillClose, before the file is in use.
+	willClose bool
 	// changingUntil is a clock.Instant before which reads go straight to the owner.
 	changingUntil atomic.Int64
 
@@ -83,6 +85,9 @@ func (f *File) Close() {
 	f.client.forecast.closed(f.ino)
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
+	}
+	if f.willClose {
+		f.client.endWriting(f.ino)
 	}
 }
 

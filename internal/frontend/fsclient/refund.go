@@ -69,18 +69,16 @@ func (c *Client) refund(ino ident.Ino) {
 	})
 }
 
-// finish gives the refunds that are under way a moment, before the client's end cuts them off.
-func (r *refunds) finish(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+// finishTelling gives the refunds and closes that are under way a moment, before the client's end cuts them off.
+func (c *Client) finishTelling() {
+	ctx, cancel := context.WithTimeout(c.life, time.Second)
 	defer cancel()
-	r.madeSince(ctx, 0)
+	awaitAll(ctx, &c.refunds.underWay)
+	awaitAll(ctx, &c.closings.underWay)
 }
 
 // madeSince waits for the refunds that are under way, and reports whether there have been more than a count.
 func (r *refunds) madeSince(ctx context.Context, before uint64) bool {
-	for key := range r.underWay.Range {
-		answered, _ := key.(chan struct{})
-		_, _ = await(ctx, answered)
-	}
+	awaitAll(ctx, &r.underWay)
 	return r.made.Load() > before
 }

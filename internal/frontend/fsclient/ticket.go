@@ -86,6 +86,9 @@ func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
 
 // change makes a change exactly once. When it returns, with any error, the change has either happened or never will.
 func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte) (result fsop.Result, err error) {
+	if c.promiseClose(change) {
+		defer c.endWriting(change.Subject())
+	}
 	defer func() {
 		if err == nil { // A predecessor may have died between a change and this note, so a repeated one is noted too.
 			c.drafts.note(change, &result.Attr)

@@ -15,7 +15,7 @@ import (
 func (fs *fileSystem) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
-	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode}.WithUmask(in.Umask)
+	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode, WillClose: in.Flags&unix.O_ACCMODE != unix.O_RDONLY}.WithUmask(in.Umask)
 	repeated := fs.trailOf(r.Thread()).mayRepeat() || r.Replayed()
 	return fs.changeNames(r, func() error { return fs.createOrOpen(r, at, op, in.Flags, repeated) }, at)
 }

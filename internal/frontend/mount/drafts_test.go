@@ -84,3 +84,26 @@ func TestASalvageDoesNotMendAFileThatHasLostAnUnsavedWrite(t *testing.T) {
 	a.write("show/draft", "again")
 	must(t, b.rename("show/draft", "show/frame"))
 }
+
+// The writer's mount has ended, so only the checkpoint says that the files were being written.
+func TestAnotherWorkerPublishesNoFileThatACheckpointHasCaughtHalfWritten(t *testing.T) {
+	ctx, c, b, shoal := ownCluster(t)
+	flush, salvage := salvageSteps(ctx, t, c, shoal)
+	a := mountOf(t, c)
+	b.write("whole", "kept")
+	b.write("emptied", "old")
+	halves := map[string]*os.File{"new": a.open("new", os.O_WRONLY|os.O_CREATE), "emptied": a.open("emptied", os.O_WRONLY|os.O_TRUNC)}
+	writeAt(t, halves["new"], 0, "kept")
+	flush()
+	for _, file := range halves {
+		writeAt(t, file, 4, "lost")
+		must(t, file.Close())
+	}
+	a.signal(t, unix.SIGTERM)
+	must(t, a.process.Wait())
+	salvage(func() {})
+	for name := range halves {
+		wantError(t, b.rename(name, "frame"), unix.EIO)
+	}
+	must(t, b.rename("whole", "frame"))
+}

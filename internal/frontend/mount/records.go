@@ -109,6 +109,9 @@ func (fs *fileSystem) newHandle(n *node, record *ledger.Record[handleRecord], sa
 	}
 	fs.addHandle(saved.ID, h, fsop.User{UID: saved.UID, GID: saved.GID, Checked: true})
 	h.noteMaker()
+	if h.flags&unix.O_ACCMODE != unix.O_RDONLY { // The attributes of a predecessor's handle are unknown.
+		h.WillClose(h.flags&openedByMaker != 0 || n.lastAttr().Version == 0)
+	}
 	return h
 }
 

@@ -74,6 +74,8 @@ type Change struct {
 	Background bool
 	// For is set by a node that makes the change for a client's job. From any other sender it is ignored.
 	For *Principal
+	// WillClose, beside a change of a file's bytes, promises a CheckDrafts once the client has closed it. It needs level.Closers.
+	WillClose bool
 }
 
 // Principal is a client, and the project of its credential or zero.
@@ -123,6 +125,8 @@ type Create struct {
 	Frame bool
 	// Whole, if set, finishes anything but a directory in the record that makes it.
 	Whole *Whole
+	// WillClose is as in Change.
+	WillClose bool
 }
 
 // Whole gives a new inode the request's payload as its bytes, then sets its attributes, and closes it.

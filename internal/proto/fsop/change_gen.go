@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -261,6 +261,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.WillClose)
 	return
 }
 
@@ -645,6 +646,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WillClose, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WillClose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -731,6 +740,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + z.For.Actor.Msgsize() + z.For.Project.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -968,8 +978,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -1001,6 +1011,7 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.WillClose)
 	return
 }
 
@@ -1146,6 +1157,14 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WillClose, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WillClose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1166,6 +1185,7 @@ func (z *Create) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + z.Whole.Attrs.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -20,8 +20,10 @@ var CheckDrafts = wire.Method[DraftsRequest, DraftsReply]{ID: 391, Name: "check-
 // DraftsRequest asks how much of a shard is in the bucket.
 type DraftsRequest struct {
 	Shard ident.Shard
-	// Doubted are the client's last writes to some files, from before a salvage. The owner marks each file that falls short.
+	// Doubted are the client's last writes to some files, from before a salvage or a close. The owner marks each file that
+	// falls short, and no longer waits for the Client to close the others.
 	Doubted FileVersions `confine:"drop"`
+	Client  ident.Client
 }
 
 // DraftsReply says that the bucket has every change from SalvagedAt through Stored.

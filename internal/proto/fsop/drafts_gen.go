@@ -88,8 +88,8 @@ func (z *DraftsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -98,6 +98,11 @@ func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Doubted.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Doubted")
+		return
+	}
+	o, err = z.Client.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
 		return
 	}
 	return
@@ -128,6 +133,14 @@ func (z *DraftsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Client.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -142,6 +155,6 @@ func (z *DraftsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DraftsRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.Doubted.Msgsize()
+	s = 1 + z.Shard.Msgsize() + z.Doubted.Msgsize() + z.Client.Msgsize()
 	return
 }

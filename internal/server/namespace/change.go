@@ -136,6 +136,7 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	if err := t.admitOldest(req); err != nil {
 		return result, nil, err
 	}
+	t.closer = t.closerOf(req)
 	var plan *Plan
 	switch {
 	case req.Write != nil:

@@ -141,7 +141,7 @@ func (t *Txn) bearClone(req *Request, source View, from *inode, whole bool) (ino
 	}
 	node, _, err := get[inode](t.Map, inodeKey(steps[0].Ino))
 	node.Atime, node.Mtime = from.Atime, from.Mtime
-	node.Short = (from.Short || req.Clone.Snapshot == 0 && t.hasLostWrites(from)) && level.ShortClones.Open(t.Level())
+	node.Short = (from.Short || req.Clone.Snapshot == 0 && t.hasLostWrites(from, 0)) && level.ShortClones.Open(t.Level())
 	all, xattrsErr := source.Xattrs(&from.Attr)
 	if all = req.User.Copies(&from.Attr, &node.Attr, all); len(all) > 0 {
 		node.HasXattrs = true

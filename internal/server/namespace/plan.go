@@ -203,12 +203,12 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 	}
 	if born.Fixed = fixityAtBirth(&at.dir, &born.Attr); c.Unnamed {
 		born.Nlink = 0
-		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born, Maker: p.makerOf(&born.Attr)}}, nil
+		return []Step{{Ino: ident.NewIno(p.txn.shard, p.txn.pos), Birth: born, Maker: p.makerOf(&born.Attr), Closer: p.txn.closer}}, nil
 	}
 	p.txn.Creates = true
 	// The number is final if the inode is born in this record. Otherwise it only says which shard will give one.
 	ino := ident.NewIno(p.req.Home, p.txn.pos)
-	return []Step{{Ino: ino, Birth: born, Maker: p.makerOf(&born.Attr)}, at.becomes(fsop.Entry{Ino: ino, Type: born.Type()})}, nil
+	return []Step{{Ino: ino, Birth: born, Maker: p.makerOf(&born.Attr), Closer: p.txn.closer}, at.becomes(fsop.Entry{Ino: ino, Type: born.Type()})}, nil
 }
 
 func (p *planner) link(l *fsop.Link) ([]Step, error) {

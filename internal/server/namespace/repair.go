@@ -120,6 +120,6 @@ func (t *Txn) MakeLostAndFound() (audit.Name, error) {
 		Dir: ident.Root, Name: fmt.Sprintf("lost+found.%d", t.pos),
 		Entry: fsop.Entry{Ino: ident.NewIno(t.shard, t.pos), Type: syscall.S_IFDIR},
 	}
-	t.giveBirth(made.Ino, &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | 0o700, Nlink: 2, Parent: ident.Root}}, 0)
+	t.giveBirth(Step{Ino: made.Ino, Birth: &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | 0o700, Nlink: 2, Parent: ident.Root}}})
 	return made, t.Repair(&audit.RepairRequest{Add: &made})
 }

@@ -201,7 +201,8 @@ func (v View) fallsShort(node *inode, version ident.Pos) (short bool, _ error) {
 }
 
 // MarkShort takes in a client's last writes to some files, so that nobody can publish those that a salvage has left short.
-func (t *Txn) MarkShort(wrote fsop.FileVersions) error {
+// The others no longer wait for that client's close.
+func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
 	if !level.SalvagePositions.Open(t.Level()) {
 		return nil
 	}
@@ -214,8 +215,12 @@ func (t *Txn) MarkShort(wrote fsop.FileVersions) error {
 		if err != nil {
 			return err
 		}
-		if short {
-			node.Short, t.Summary.LastChange = true, t.pos
+		closed := by != 0 && node.Closer == by
+		if closed {
+			node.Closer = 0
+		}
+		if short || closed {
+			node.Short, t.Summary.LastChange = node.Short || short, t.pos
 			t.putRow(inodeKey(node.Ino), &node)
 		}
 	}
@@ -225,9 +230,11 @@ func (t *Txn) MarkShort(wrote fsop.FileVersions) error {
 // RuleNoShortPublication covers the writer whose close returned just before the journals were lost, and the one that exited.
 var RuleNoShortPublication = rule.Declare("a rename or a link is refused if a salvage has given up its client's writes to the file")
 
-// hasLostWrites is also true of a file whose maker was still at work in the last record that a salvage has kept.
-func (v View) hasLostWrites(node *inode) bool {
-	return node.Short || node.Fixed&fsop.Unclosed != 0 && !node.IsImmutable() && node.DataVersion <= v.SalvagedAt
+// hasLostWrites is also true of a file whose writer was still at work in the last record that a salvage has kept. wrote is as
+// in a LinksStep.
+func (v View) hasLostWrites(node *inode, wrote ident.Pos) bool {
+	unclosed := node.Fixed&fsop.Unclosed != 0 && node.DataVersion <= v.SalvagedAt
+	return node.Short || !node.IsImmutable() && (unclosed || v.wasLeftOpen(node, wrote))
 }
 
 // checkFitToPublish fails with EIO if a step would give a name to a file that is short of a lost write, or put a
@@ -238,7 +245,7 @@ func (t *Txn) checkFitToPublish(node *inode, step *LinksStep) (err error) {
 	case t.promised || !RuleNoShortPublication.Kept():
 	case step.Hides && node.Ino != 0:
 	case node.Queued != 0 && node.ClonedShort == node.DataVersion:
-	case step.Add >= 0 && t.hasLostWrites(node):
+	case step.Add >= 0 && t.hasLostWrites(node, step.Wrote):
 		unfit = true
 	case t.SalvagedAt == 0:
 	case node.Ino == 0:

@@ -41,8 +41,8 @@ type Step struct {
 	Count *countStep
 	Pin   *PinStep
 	Tag   *TagStep
-	// Maker goes with Birth, and is as in the inode.
-	Maker ident.Client
+	// Maker and Closer go with Birth, and are as in the inode.
+	Maker, Closer ident.Client
 }
 
 // Access is the part of a directory on which the checks of a plan rest.

@@ -1105,8 +1105,8 @@ func (z *Question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -1178,6 +1178,11 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Maker.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Maker")
+		return
+	}
+	o, err = z.Closer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Closer")
 		return
 	}
 	return
@@ -1400,6 +1405,14 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Closer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Closer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1445,7 +1458,7 @@ func (z *Step) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Tag.Project.Msgsize() + z.Tag.Parent.Msgsize()
 	}
-	s += z.Maker.Msgsize()
+	s += z.Maker.Msgsize() + z.Closer.Msgsize()
 	return
 }
 

@@ -46,7 +46,7 @@ func (t *Txn) run(steps []Step) (named fsop.Attr, err error) {
 	for i, step := range steps {
 		switch {
 		case step.Birth != nil:
-			named = t.giveBirth(step.Ino, step.Birth, step.Maker)
+			named = t.giveBirth(step)
 		case step.Entry != nil:
 			err = t.setEntry(step.Ino, step.Entry)
 		case step.Links != nil:
@@ -98,11 +98,11 @@ func (t *Txn) CreateRoot() { t.createRoot(syscall.S_ISVTX | 0o777) }
 func (t *Txn) ReplaceRoot() { t.createRoot(0o700) }
 
 func (t *Txn) createRoot(mode uint32) {
-	t.giveBirth(ident.Root, &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | mode, Nlink: 2, Parent: ident.Root}}, 0)
+	t.giveBirth(Step{Ino: ident.Root, Birth: &fsop.Inode{Attr: fsop.Attr{Mode: syscall.S_IFDIR | mode, Nlink: 2, Parent: ident.Root}}})
 }
 
-func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode, maker ident.Client) fsop.Attr {
-	node := inode{Attr: born.Attr, Target: born.Target, Maker: maker}
+func (t *Txn) giveBirth(step Step) fsop.Attr {
+	ino, node := step.Ino, inode{Attr: step.Birth.Attr, Target: step.Birth.Target, Maker: step.Maker}
 	node.Ino, node.Atime, t.born = ino, t.now, ino
 	if !node.IsDir() {
 		node.Folder, node.Parent = node.Parent, 0
@@ -112,6 +112,7 @@ func (t *Txn) giveBirth(ino ident.Ino, born *fsop.Inode, maker ident.Client) fso
 		t.queueOrphan(ino, t.pos)
 	}
 	t.touchData(&node)
+	node.Closer = step.Closer
 	t.putInode(&node)
 	t.outdate(fsop.AccessKey(ino))
 	return node.Attr

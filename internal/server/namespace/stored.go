@@ -88,6 +88,8 @@ type inode struct {
 	OtherFolders []ident.Ino
 	// ClonedShort is the DataVersion with which a clone has taken Short over. That does not keep it from getting its first name.
 	ClonedShort ident.Pos
+	// Closer is the client that has last changed a file's bytes, from when it has promised to tell of its close until it does.
+	Closer ident.Client
 }
 
 // stake has a file's names in one project, as far as the adoption has come. It stays once it is empty.

@@ -1410,8 +1410,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 30
+	o = append(o, 0xdc, 0x0, 0x1e)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1518,6 +1518,11 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.ClonedShort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ClonedShort")
+		return
+	}
+	o, err = z.Closer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Closer")
 		return
 	}
 	return
@@ -1858,6 +1863,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Closer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Closer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1888,7 +1901,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0004 := range z.OtherFolders {
 		s += z.OtherFolders[za0004].Msgsize()
 	}
-	s += z.ClonedShort.Msgsize()
+	s += z.ClonedShort.Msgsize() + z.Closer.Msgsize()
 	return
 }
 

@@ -51,6 +51,8 @@ type Txn struct {
 	published ident.Pos
 	// promised is set if the steps are those of an intent, and so can no longer be refused.
 	promised bool
+	// closer is the inode.Closer of a file whose bytes the record changes.
+	closer ident.Client
 	// born is the inode that the record makes, if any.
 	born   ident.Ino
 	growth growth
@@ -183,7 +185,7 @@ func (t *Txn) touch(node *inode) {
 func (t *Txn) touchData(node *inode) {
 	t.touch(node)
 	if node.Mtime, node.DataVersion = node.Ctime, t.pos; !node.IsDir() { // A folder's fingerprint says nothing of its entries.
-		node.Original = 0
+		node.Original, node.Closer = 0, t.closer
 	}
 	if node.Type() == syscall.S_IFREG && RuleOutdateData.Kept() {
 		t.outdate(fsop.DataKey(node.Ino))

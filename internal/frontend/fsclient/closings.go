@@ -1,0 +1,114 @@
+package fsclient
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// closings keeps the promise of fsop.Change.WillClose.
+type closings struct {
+	underWay sync.Map // Its keys are channels that are closed once an owner has heard of a close.
+
+	mu      sync.Mutex
+	writing map[ident.Ino]*writing
+}
+
+type writing struct {
+	users    int  // Files, and changes that are under way
+	promised bool // the inode may name this client
+}
+
+// WillClose says that f is a program's descriptor for writing, so that nobody can publish the file if a salvage loses the rest
+// of its writes. promised is set if the inode may name this client already, by a create or by a predecessor's write.
+func (f *File) WillClose(promised bool) {
+	t := &f.client.closings
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.writing == nil {
+		t.writing = map[ident.Ino]*writing{}
+	}
+	if t.writing[f.ino] == nil {
+		t.writing[f.ino] = &writing{}
+	}
+	w := t.writing[f.ino]
+	w.users, w.promised, f.willClose = w.users+1, w.promised || promised, true
+}
+
+// promiseClose sets a change's WillClose if its file is open for writing. endWriting must then follow the change.
+func (c *Client) promiseClose(change *fsop.Change) bool {
+	if !changesBytes(change) || !level.Closers.Open(c.Level()) {
+		return false
+	}
+	c.closings.mu.Lock()
+	defer c.closings.mu.Unlock()
+	w := c.closings.writing[change.Subject()]
+	if change.WillClose = w != nil; w != nil {
+		w.users, w.promised = w.users+1, true
+	}
+	return change.WillClose
+}
+
+// endWriting does not block.
+func (c *Client) endWriting(ino ident.Ino) {
+	t := &c.closings
+	t.mu.Lock()
+	w := t.writing[ino]
+	if w.users--; w.users == 0 {
+		delete(t.writing, ino)
+	}
+	tells := w.users == 0 && w.promised
+	if t.mu.Unlock(); tells {
+		c.tellOfClose(ino)
+	}
+}
+
+func (t *closings) isWriting(ino ident.Ino) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.writing[ino] != nil
+}
+
+// tellOfClose leaves a draft, so that the owner is told again if a salvage loses what it has heard.
+func (c *Client) tellOfClose(ino ident.Ino) {
+	told, last := make(chan struct{}), fsop.FileVersion{Ino: ino, Version: c.wrote(ino).Of(ino)}
+	c.closings.underWay.Store(told, nil)
+	c.spawn(func() {
+		defer close(told)
+		defer c.closings.underWay.Delete(told)
+		if offered, _ := c.Offers(c.life, level.Closers); !offered {
+			return
+		}
+		req := &fsop.DraftsRequest{Shard: ino.Shard(), Doubted: fsop.FileVersions{last}, Client: c.id}
+		if reply, err := call(c.life, c, fsop.CheckDrafts, req.Shard, req); err == nil {
+			c.drafts.wrote(last)
+			c.drafts.told(req, reply)
+		}
+	})
+}
+
+// closeWritten tells of the files that are still open for writing, as the client ends.
+func (c *Client) closeWritten() {
+	var promised []ident.Ino
+	c.closings.mu.Lock()
+	for ino, w := range c.closings.writing {
+		if w.promised {
+			promised, w.promised = append(promised, ino), false
+		}
+	}
+	c.closings.mu.Unlock()
+	for _, ino := range promised {
+		c.tellOfClose(ino)
+	}
+}
+
+// awaitAll returns once each channel among the keys is closed, or the context has ended.
+func awaitAll(ctx context.Context, channels *sync.Map) {
+	for key := range channels.Range {
+		done, _ := key.(chan struct{})
+		_, _ = await(ctx, done)
+	}
+}

@@ -1,0 +1,27 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+)
+
+// A checkpoint can catch a file between two writes, and a salvage can then lose the second without a trace. So an inode names the
+// client that is writing it until that has closed it, and a salvage that finds the name bars the file from being published.
+
+// closerOf returns the client that a file is to name after a request has made it or changed its bytes, or zero.
+func (t *Txn) closerOf(req *Request) ident.Client {
+	if promised := req.WillClose || req.Create != nil && req.Create.WillClose; promised && level.Closers.Open(t.Level()) {
+		return req.Opener()
+	}
+	return 0
+}
+
+// wasLeftOpen reports whether a file was being written in the last record that a salvage has kept, and not since. That does not
+// count for the client that has made the last write which was kept, since its own version tells exactly. wrote is that, or zero.
+func (v View) wasLeftOpen(node *inode, wrote ident.Pos) bool {
+	if node.Closer == 0 || node.DataVersion > v.SalvagedAt {
+		return false
+	}
+	stored, _, err := get[inode](v.Map, inodeKey(node.Ino)) // The node's own versions have been raised.
+	return err != nil || wrote < stored.DataVersion
+}
