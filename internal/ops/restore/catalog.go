@@ -179,6 +179,12 @@ func (v *vault) redate(ctx context.Context, c *catalog, retired []string) (forme
 	if err != nil {
 		return nil, err
 	}
+	if former, err = v.findRepeated(ctx, c, names, retired); err != nil {
+		return nil, err
+	} else if former != nil {
+		c.Taken = former.Taken
+		return former, nil
+	}
 	step := time.Millisecond
 	if len(names) > 0 {
 		switch last, err := v.read(ctx, keptPrefix+names[len(names)-1]); {
@@ -196,12 +202,28 @@ func (v *vault) redate(ctx context.Context, c *catalog, retired []string) (forme
 		if slices.Contains(retired, c.name()) {
 			continue
 		}
-		if former, err = v.read(ctx, keptPrefix+c.name()); errors.Is(err, bucket.ErrNotFound) {
+		if _, err = v.read(ctx, keptPrefix+c.name()); errors.Is(err, bucket.ErrNotFound) {
 			return nil, nil
-		} else if err != nil || former.Snapshot == c.Snapshot && former.Level == c.Level {
-			return former, err
+		} else if err != nil {
+			return nil, err
 		}
 	}
+}
+
+// findRepeated returns the catalog of the same snapshot and level, or nil. Its name need not be the snapshot's time.
+func (v *vault) findRepeated(ctx context.Context, c *catalog, names, retired []string) (*catalog, error) {
+	for _, name := range slices.Backward(names) {
+		switch other, err := v.read(ctx, keptPrefix+name); {
+		case errors.Is(err, errDamaged), errors.Is(err, bucket.ErrNotFound):
+		case err != nil:
+			return nil, err
+		case other.Snapshot == c.Snapshot && other.Level == c.Level && !slices.Contains(retired, name):
+			return other, nil
+		case other.Snapshot < c.Snapshot && other.Taken.Before(c.Taken):
+			return nil, nil
+		}
+	}
+	return nil, nil
 }
 
 func (v *vault) read(ctx context.Context, key string) (*catalog, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -260,6 +261,22 @@ func TestBackupsNeedToTakeTurns(t *testing.T) {
 	if _, damaged := errors.AsType[restore.DamagedError](overtake()); !damaged {
 		t.Error("nothing went wrong without the rule")
 	}
+}
+
+func TestARepeatAfterAnUpgradeAndALaterBackupAddsNoThird(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: level.Previous}, func(s *site) {
+		s.saveFrame("frame").Close()
+		s.ok(s.Admin().CreateSnapshot(s.ctx, "before", nil))
+		o := restore.BackupOptions{Target: s.NewBucket(), Snapshot: "before"}
+		want := []string{s.mustBackUp(o)}
+		s.ok(s.Finalize(s.ctx))
+		want = append(want, s.mustBackUp(o), s.mustBackUp(restore.BackupOptions{Target: o.Target}))
+		repeat := s.mustBackUp(o)
+		if got := must(restore.Backups(s.ctx, o.Target)); repeat != want[1] || !slices.Equal(got, want) {
+			s.Errorf("the repeat is %s, and the backups are %v, want %v", repeat, got, want)
+		}
+		must(s.tryRestore(o.Target, repeat))
+	})
 }
 
 func TestARepeatAfterAnUpgradeLeavesTheWayBack(t *testing.T) {
