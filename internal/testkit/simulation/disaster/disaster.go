@@ -100,8 +100,9 @@ type run struct {
 	// outageBegan is when that outage, and those that ran into it, began. It is zero if the first was a start.
 	outageBegan time.Time
 	cutOff      []ident.NodeName // at any time
-	// marking has the shards whose writers the last salvage has left to mark a file as short, which they do as the shard starts.
-	marking map[ident.Shard]*change
+	// leftShort has the files that have lost an acknowledged write in the last disaster.
+	leftShort []ident.Ino
+	marks     marks
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
 	listed  int      // damaged files, so far
@@ -198,7 +199,7 @@ type crew struct {
 }
 
 func (r *run) startCrew(host string, folders []ident.Ino, longestSpell time.Duration) (*crew, error) {
-	client, err := r.Client(r.ctx, host, pick(r.random, simcluster.Zones...))
+	client, err := r.ClientWith(r.ctx, host, fsclient.Options{Zone: pick(r.random, simcluster.Zones...), Draft: r.marks.watch})
 	if err != nil {
 		return nil, err
 	}
@@ -273,17 +274,13 @@ func (r *run) disaster() error {
 	if err != nil {
 		return err
 	}
-	started := time.Now()
 	r.Start(simcluster.AllNodes)
 	if err := r.AwaitSettled(r.ctx); err != nil {
 		return err
 	}
 	served := time.Now()
 	err = errors.Join(r.judge(j, files), j.tightness(struck))
-	r.lastOutage, r.outageBegan, r.marking = served, time.Time{}, map[ident.Shard]*change{}
-	for _, shard := range j.withShortFiles {
-		r.marking[shard] = &change{began: started, acked: served.Add(watermark.Every)}
-	}
+	r.lastOutage, r.outageBegan, r.leftShort = served, time.Time{}, j.short
 	return err
 }
 

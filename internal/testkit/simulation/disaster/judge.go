@@ -85,8 +85,7 @@ type judgement struct {
 	journaled  map[ident.Shard]time.Time
 	damaged    map[ident.Ino]bool
 	oldestLost map[ident.Shard]time.Time
-	// withShortFiles has the shard of each file that has lost an acknowledged write.
-	withShortFiles []ident.Shard
+	short      []ident.Ino // the next leftShort
 	// withoutWatermarks leaves only the checkpoints to give bounds, which must be true but need not be close.
 	withoutWatermarks bool
 }
@@ -180,8 +179,8 @@ func (j *judgement) writes(f *file, c contents) error {
 	for _, w := range all {
 		if !c.holds(w) {
 			failures, missing = append(failures, j.lost(f, &w.change, f.ino.Shard())), true
-			if !w.acked.IsZero() {
-				j.withShortFiles = append(j.withShortFiles, f.ino.Shard())
+			if !w.acked.IsZero() && !slices.Contains(j.short, f.ino) {
+				j.short = append(j.short, f.ino)
 			}
 		} else if missing {
 			asItOnceWas = false
@@ -212,8 +211,10 @@ func (j *judgement) tightness(struck time.Time) error {
 		struck = j.outageBegan
 	}
 	for shard, bound := range j.bounds {
-		if mark := j.marking[shard]; mark != nil && j.flushed.Before(mark.acked) && bound.After(mark.began) && bound.Before(mark.acked) {
-			j.noteLost(shard, mark)
+		if earliest(j.oldestLost[shard], struck).Sub(bound) > mostEarly { // The search changes the tree, so it is made only here.
+			if err := j.noteLostMarks(shard); err != nil {
+				return err
+			}
 		}
 		oldest := earliest(j.oldestLost[shard], struck)
 		if _, lost := j.oldestLost[shard]; !lost && j.justAfterOutage(struck) {
