@@ -39,8 +39,10 @@ func (c *Cluster) finalize(ctx context.Context, request *planner.Finalizing, pro
 	now, show := reporter(progress)
 	isLatest := false
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
+		// The planner may be about to put back a schedule that an old command has dropped.
+		mayReturn := s.FinalizeTo != level.Current && s.blind == nil && s.Run != config.Stopped && len(s.withReportedLevels().OldNodes()) == 0
 		switch {
-		case request.Later && (s.Level >= level.Current || s.FinalizeAt == request.At):
+		case request.Later && (s.Level >= level.Current || s.FinalizeAt == request.At && !mayReturn):
 			return true, nil
 		case s.Level < level.Current && s.awaitsRecordOfLevel():
 			now.Step = "checking the nodes"

@@ -51,7 +51,7 @@ func (c *Config) Finalize() (changed bool, _ error) {
 // ScheduleFinalizing has the planner Finalize at a time in Unix seconds, or with zero not at all. Every node must be new
 // already, since the schedule lasts only until an old node joins: that one would drop the field from what it writes.
 func (c *Config) ScheduleFinalizing(at int64) (changed bool, _ error) {
-	if c.Level >= level.Current || c.FinalizeAt == at && (at == 0 || c.FinalizeTo == level.Current) {
+	if c.Level >= level.Current || c.FinalizeAt == at && c.FinalizeTo == level.Current {
 		return false, nil
 	}
 	if err := c.checkAllNew(); err != nil && at != 0 {
@@ -59,6 +59,24 @@ func (c *Config) ScheduleFinalizing(at int64) (changed bool, _ error) {
 	}
 	c.FinalizeAt, c.FinalizeTo = at, level.Current
 	return true, nil
+}
+
+// ScheduleSince returns the time at which this release is to finalize, or zero. was is that of an earlier configuration, which
+// may be nil. An old command drops the schedule from what it writes, and that must not be taken for its end. But an epoch
+// that was missed, or an old node, may have called it off.
+func (c *Config) ScheduleSince(earlier *Config, was int64) int64 {
+	if c.FinalizeTo == level.Current {
+		return c.FinalizeAt
+	}
+	if was == 0 || c.Epoch != earlier.Epoch+1 && c.FinalizeAt != was {
+		return 0
+	}
+	for _, n := range c.Nodes {
+		if before := earlier.NodeByVolume(n.Volume); n.Knows < level.Current && (before == nil || before.Boot != n.Boot) {
+			return 0
+		}
+	}
+	return was
 }
 
 // FinalizingIsDue reports whether the time of a schedule has come.

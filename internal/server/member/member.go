@@ -104,6 +104,7 @@ type Member struct {
 	ranks    map[ident.Boot]rank // of the nodes in stored
 	replaced chan struct{}       // closed when stored is
 	arrivals []arrival           // in order of epoch
+	schedule int64               // as in planner.View
 
 	report     planner.Report // never changed in place
 	reportedAt clock.Instant
@@ -216,7 +217,7 @@ func (m *Member) install(next config.Stored) {
 		m.finish(ErrOtherLife)
 		return
 	}
-	m.stored = next
+	m.stored, m.schedule = next, next.ScheduleSince(m.stored.Config, m.schedule)
 	m.ranks = make(map[ident.Boot]rank, len(next.Nodes))
 	for place, n := range next.BySeniority() {
 		m.ranks[n.Boot] = rank{place, n.Zone}

@@ -12,11 +12,14 @@ var RuleOfferAfterShards = rule.Declare("a level is offered only once every shar
 
 // followUpgrade records which level each boot knows, finalizes when that is due, and offers the level once every shard
 // has entered it. A join records the first too, but an old node drops the field whenever it writes the configuration.
-func (p *plan) followUpgrade(now time.Time) {
+func (p *plan) followUpgrade(now time.Time, schedule int64) {
 	for _, n := range p.nodes {
 		if n.report != nil && n.report.Knows > n.Knows {
 			n.Knows, p.changed = n.report.Knows, true
 		}
+	}
+	if schedule != 0 && p.FinalizeTo != level.Current && p.Level < level.Current {
+		p.FinalizeAt, p.FinalizeTo, p.changed = schedule, level.Current, true
 	}
 	// An earlier release may have set it for its own level, unless the tree has that already. Its commands drop FinalizeTo.
 	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current && p.Level < level.Previous {

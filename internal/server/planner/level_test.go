@@ -134,6 +134,18 @@ func TestAnOldJoinCallsOffAScheduledFinalizing(t *testing.T) {
 	}
 }
 
+func TestAScheduleDoesNotOutlastTheJoinThatAnOldNodeWrites(t *testing.T) {
+	m := settledModel(t, 3, 8)
+	m.upgradedBut()
+	next := m.c.Draft()
+	if next.Nodes[0].Knows = 0; next.ScheduleSince(m.c, 1) != 1 {
+		t.Error("the schedule has ended with no join")
+	}
+	if next.Nodes[0].Boot++; next.ScheduleSince(m.c, 1) != 0 {
+		t.Error("the schedule stands")
+	}
+}
+
 func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()

@@ -11,11 +11,14 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // expectLevel checks the version byte in the bucket, and what an operator and a client are told.
@@ -61,6 +64,66 @@ func TestFinalizingLater(t *testing.T) {
 			w.Errorf("the upgrade was finalized %v early", time.Until(due))
 		}
 	})
+}
+
+// writeAsOldCommand stores an epoch without the fields that a release does not know.
+func (w *world) writeAsOldCommand(release level.Level) {
+	_, err := config.NewStore(w.Bucket, ident.SeededRandom(uint64(time.Now().UnixNano()))).Update(w.ctx, func(draft *config.Config) (bool, error) {
+		if draft.FinalizeTo = 0; release == level.Oldest {
+			draft.FinalizeAt = 0
+			for i := range draft.Nodes {
+				draft.Nodes[i].Knows = 0
+			}
+		}
+		return true, nil
+	})
+	w.check(err)
+}
+
+// finalizesAfter schedules a finalizing, and reports whether that has happened in spite of something.
+func finalizesAfter(t *testing.T, meanwhile func(*world)) (finalized bool) {
+	simulateAt(t, level.Oldest, 3, func(w *world) {
+		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(20*time.Second), nil))
+		time.Sleep(5 * time.Second)
+		meanwhile(w)
+		time.Sleep(20 * time.Second)
+		stored, err := admin.Config(w.ctx, w.Bucket)
+		w.check(err)
+		finalized = stored.Level == level.Current
+	})
+	return finalized
+}
+
+func TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree(t *testing.T) {
+	for _, release := range []level.Level{level.Oldest, level.Previous} {
+		if !finalizesAfter(t, func(w *world) { w.writeAsOldCommand(release) }) {
+			t.Errorf("a command of level %v has called the finalizing off", release)
+		}
+	}
+}
+
+func TestAnUndoHoldsJustAfterAnOldCommand(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Second, 2 * time.Second} {
+		if finalizesAfter(t, func(w *world) {
+			w.writeAsOldCommand(level.Oldest)
+			time.Sleep(pause)
+			w.check(w.Admin().FinalizeAt(w.ctx, time.Time{}, nil))
+		}) {
+			t.Errorf("an undo after %v has had no effect", pause)
+		}
+	}
+}
+
+func TestOldCommandsInARowCallOffNoFinalizing(t *testing.T) {
+	knownbug.Open(t, "O128", "called the finalizing off")
+	if !finalizesAfter(t, func(w *world) {
+		w.CutBucket(simcluster.AllNodes) // so that no node sees the first epoch
+		w.writeAsOldCommand(level.Oldest)
+		w.writeAsOldCommand(level.Oldest)
+		w.HealBucket(simcluster.AllNodes)
+	}) {
+		t.Error("two commands have called the finalizing off")
+	}
 }
 
 // A node or a command of the previous release would store such a configuration again without its new fields.
