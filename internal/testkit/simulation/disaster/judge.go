@@ -86,12 +86,16 @@ type judgement struct {
 	damaged    map[ident.Ino]bool
 	oldestLost map[ident.Shard]time.Time
 	short      []ident.Ino // the next leftShort
+	// flushedBefore is flushed as it was at the disaster.
+	flushedBefore time.Time
 	// withoutWatermarks leaves only the checkpoints to give bounds, which must be true but need not be close.
 	withoutWatermarks bool
 }
 
 func (r *run) newJudgement() *judgement {
-	return &judgement{run: r, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{}}
+	return &judgement{
+		run: r, flushedBefore: r.flushed, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{},
+	}
 }
 
 func (j *judgement) noteLost(shard ident.Shard, c *change) {

@@ -38,7 +38,7 @@ func (j *judgement) noteLostMarks(shard ident.Shard) error {
 	for _, ino := range j.leftShort {
 		heard, _ := j.marks.heard.Load(ino)
 		at, made := heard.(time.Time)
-		if !made || ino.Shard() != shard || at.Before(j.flushed) {
+		if !made || ino.Shard() != shard || at.Before(j.flushedBefore) {
 			continue
 		}
 		link := fsop.Link{Dir: j.folders[shard], Name: "probe", Ino: ino}
