@@ -87,7 +87,7 @@ func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 		store, reply.OnlyChanges = o.commits.Export(uint64(req.Copy))
 		leases = o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers, Copy: req.LeaseCopy})
 		reply.StoreBytes, reply.Ages = len(store), o.oldestAges()
-		reply.Open = o.liveness.open.export(q.PausedAt, o.host.Grantor)
+		reply.Open = o.liveness.open.export(q.PausedAt, o.host.Grantor.Missed)
 		reply.ServedFor, reply.AbandonedPause = q.PausedAt.Sub(asked), q.LongestAbandoned
 		o.life.stop(req.Addr)
 	})

@@ -35,14 +35,30 @@ func TestALargeOpenFileOutlastsHandoffsInACut(t *testing.T) {
 	})
 }
 
+// Nobody misses the worker yet as the shard moves.
+func TestALargeOpenFileOutlastsAHandoffAtTheStartOfACut(t *testing.T) {
+	if os.Getenv("SHOAL_COSTLY_TESTS") == "" {
+		t.Skip("it runs for minutes of virtual time; set SHOAL_COSTLY_TESTS=1")
+	}
+	outlastCutOf(t, 6, time.Minute, func(w world) {
+		ctx, cancel := context.WithTimeout(w.ctx, 90*time.Second)
+		defer cancel()
+		w.must(w.Admin().Drain(ctx, nil, w.owner()))
+	})
+}
+
 func TestALargeFileThatHasJustBeenOpenedOutlastsACut(t *testing.T) {
 	knownbug.Open(t, "L26", "the open file gives stale file handle")
 	outlastCut(t, 0, func(world) {})
 }
 
-// One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
 func outlastCut(t *testing.T, openFor time.Duration, inTheCut func(world)) {
-	simulateAlone(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1}, func(w world) {
+	outlastCutOf(t, 3, openFor, inTheCut)
+}
+
+// One byte at the end of each chunk makes the file count as 17 GiB, which is more than a shard keeps for silent clients.
+func outlastCutOf(t *testing.T, nodes int, openFor time.Duration, inTheCut func(world)) {
+	simulateAlone(t, simcluster.Options{Seed: 1, Nodes: nodes, Shards: 1}, func(w world) {
 		c, worker := w.client("writer"), w.client("worker")
 		ino := w.create(c, ident.Root, "cache", syscall.S_IFREG)
 		for end := chunk.Size; end <= 17<<30; end += chunk.Size {

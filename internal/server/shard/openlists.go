@@ -23,7 +23,8 @@ type openLists map[ident.Client][]openList
 type openList struct {
 	at    clock.Instant
 	files []ident.Ino // sorted
-	// inherited is when an earlier owner passed the list on, or zero. This node may need a while to miss the client.
+	// inherited is when an earlier owner passed the list on, or zero. The client may be cut off just before its next list is due,
+	// and this node then needs a while to miss it.
 	inherited clock.Instant
 }
 
@@ -35,7 +36,7 @@ func (l openLists) forget(now clock.Instant, grantor *lease.Grantor) {
 	for client, lists := range l {
 		l[client] = slices.DeleteFunc(lists, func(list openList) bool {
 			if list.inherited != 0 {
-				return now.Sub(list.at) > fsop.KeepSilentFor || now.Sub(list.inherited) > listLasts && !grantor.Silent(client)
+				return now.Sub(list.at) > fsop.KeepSilentFor || now.Sub(list.inherited) > fsop.KeepOpenFor && !grantor.Silent(client)
 			}
 			return isOutdated(now.Sub(list.at), client, grantor)
 		})
@@ -43,13 +44,26 @@ func (l openLists) forget(now clock.Instant, grantor *lease.Grantor) {
 	maps.DeleteFunc(l, func(_ ident.Client, lists []openList) bool { return len(lists) == 0 })
 }
 
-// export returns the files of the clients that are missed. The others will tell the next owner themselves.
-func (l openLists) export(now clock.Instant, grantor *lease.Grantor) (named []namedFile) {
+// export returns each client's files once, and first those of the clients that are missed. Any other may be cut off before it
+// has told the next owner itself.
+func (l openLists) export(now clock.Instant, missed func(ident.Client) time.Duration) (named []namedFile) {
+	var away, heard []ident.Client
 	for _, client := range slices.Sorted(maps.Keys(l)) {
-		missed := grantor.Missed(client) > clock.LeaseTerm
+		if missed(client) > clock.LeaseTerm || slices.ContainsFunc(l[client], func(list openList) bool { return list.inherited != 0 && now.Sub(list.at) > listLasts }) {
+			away = append(away, client)
+		} else {
+			heard = append(heard, client)
+		}
+	}
+	for _, client := range append(away, heard...) {
+		has := map[ident.Ino]bool{}
 		for _, list := range slices.Backward(l[client]) {
-			for i := 0; (missed || list.inherited != 0) && i < len(list.files) && len(named) < mostNamedFiles; i++ {
-				named = append(named, namedFile{client, list.files[i], now.Sub(list.at)})
+			for _, file := range list.files {
+				if len(named) == mostNamedFiles {
+					return named
+				} else if !has[file] {
+					named, has[file] = append(named, namedFile{client, file, now.Sub(list.at)}), true
+				}
 			}
 		}
 	}
