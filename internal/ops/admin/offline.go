@@ -120,6 +120,9 @@ func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network,
 			return err
 		} else if beating[own] == n.Volume.String() {
 			return fmt.Errorf("node %s still writes to the bucket, so it runs and its disk is not gone: check the name, or drain the node", own)
+		} else if isHiddenByLost(current, beating[own]) {
+			return fmt.Errorf("a process whose volume %s is lost still writes to the bucket as %s, and hides whether this one runs: end that process",
+				beating[own], own)
 		}
 	}
 	return nil
@@ -140,7 +143,13 @@ func Runs(ctx context.Context, b bucket.Bucket, network wire.Network, n *config.
 		return false, err
 	}
 	beating, err := pulses.Beating(ctx)
-	return beating[n.Name] == n.Volume.String(), err
+	return beating[n.Name] == n.Volume.String() || isHiddenByLost(current, beating[n.Name]), err
+}
+
+// isHiddenByLost reports whether a pulse was last written for a lost volume. A node of an earlier release that has slept through
+// an upgrade never learns of that, and overwrites the pulse of whichever node has its name now.
+func isHiddenByLost(c *config.Config, volume string) bool {
+	return slices.ContainsFunc(c.Lost, func(lost ident.Volume) bool { return lost.String() == volume })
 }
 
 func listens(ctx context.Context, network wire.Network, addr string) bool {

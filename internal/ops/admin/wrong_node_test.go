@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/autoscale"
+	"github.com/shoal-fs/shoal/internal/server/watermark"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -33,6 +35,35 @@ func TestLostRefusesANodeThatStillRuns(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The lost node is of an earlier release, which cannot read that it is lost. Its pulse is the last at nearly every look.
+func TestALostNodesPulseDoesNotHideThatItsNamesakeRuns(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 6}, func(s *site) {
+		before := s.stored()
+		s.Wipe("n2")
+		time.Sleep(15 * time.Second)
+		if _, _, err := admin.LostOnce(s.ctx, s.Bucket, "n2"); err != nil {
+			t.Fatal(err)
+		}
+		s.Start("n2")
+		time.Sleep(15 * time.Second)
+		ctx, end := context.WithCancel(s.ctx)
+		defer end()
+		go func() {
+			for random := ident.SeededRandom(1); clock.Sleep(ctx, time.Millisecond) == nil; {
+				_ = watermark.Beat(ctx, s.Bucket, before.Cluster, "n2", before.NodeByName("n2").Volume, random, false)
+			}
+		}()
+		s.Net.Partition([]string{"operator"}, []string{"n2"})
+		namesake := s.stored().NodeByName("n2")
+		if err := admin.RefuseIfRunning(s.ctx, s.Bucket, s.Net.Host("operator"), namesake.VolumeName()); err == nil {
+			t.Error("the volume of the running node may be declared lost")
+		}
+		if runs, err := admin.Runs(s.ctx, s.Bucket, s.Net.Host("operator"), namesake); err != nil || !runs {
+			t.Errorf("whether it runs is %v, with %v", runs, err)
+		}
+	})
 }
 
 func TestANodeThatNobodyIsLeftToMarkDownDoesNotRun(t *testing.T) {
