@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -32,16 +33,30 @@ func (c *Client) Retransmissions(addr string) (sent, resent uint32) {
 		if conn.addr != addr || !conn.established.Load() {
 			continue
 		}
-		if raw := descriptorOf(conn.socket.Conn); raw != nil {
-			_ = raw.Control(func(fd uintptr) { // A closed socket has no counts.
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					sent += info.Data_segs_out - conn.packetsSent.Swap(info.Data_segs_out)
-					resent += info.Total_retrans - conn.packetsResent.Swap(info.Total_retrans)
-				}
-			})
+		if all, repeats, known := packetsOf(conn.socket.Conn); known {
+			sent += all - conn.packetsSent.Swap(all)
+			resent += repeats - conn.packetsResent.Swap(repeats)
 		}
 	}
 	return sent, resent
+}
+
+// PacketCounter is a connection that has no descriptor, and knows how many packets it has sent, and how many were repeats.
+type PacketCounter interface{ Packets() (sent, resent uint32) }
+
+func packetsOf(conn net.Conn) (sent, resent uint32, known bool) {
+	if conn, counts := conn.(PacketCounter); counts {
+		sent, resent = conn.Packets()
+		return sent, resent, true
+	}
+	if raw := descriptorOf(conn); raw != nil {
+		_ = raw.Control(func(fd uintptr) { // A closed socket has no counts.
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				sent, resent, known = info.Data_segs_out, info.Total_retrans, true
+			}
+		})
+	}
+	return sent, resent, known
 }
 
 // Backlog tells whether a call waits behind the bytes of replies, its own among them. Such a call is slow because a link

@@ -2,9 +2,12 @@ package wire_test
 
 import (
 	"context"
+	"errors"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,6 +76,48 @@ func TestEachPacketIsCountedOnce(t *testing.T) {
 	if again, _ := client.Retransmissions(l.addr); again >= calls {
 		t.Errorf("%d packets were counted again", again)
 	}
+}
+
+// lastDialled is TCP that shows its newest connection.
+type lastDialled struct {
+	wire.TCP
+	conn atomic.Pointer[net.Conn]
+}
+
+func (n *lastDialled) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := n.TCP.Dial(ctx, addr)
+	n.conn.Store(&conn)
+	return conn, err
+}
+
+// A filter keeps every acknowledgement from the client's socket, so its kernel sends the request again.
+func TestAPacketThatIsSentAgainIsCounted(t *testing.T) {
+	l, network := newLoopback(t), &lastDialled{}
+	client := wire.NewClient(wire.ClientOptions{Network: network, Credential: l.credential})
+	defer client.Close()
+	l.write(client, 100)
+	socket, _ := (*network.conn.Load()).(syscall.Conn)
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { // The socket is open.
+			dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
+		})
+	}
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("this user may not filter a socket")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	go func() { _, _, _ = fsop.ApplyWrite.Call(ctx, client, l.addr, sampleChange, source[:100]) }()
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if _, resent := client.Retransmissions(l.addr); resent > 0 {
+			return
+		}
+	}
+	t.Error("no packet counts as a repeat")
 }
 
 var (

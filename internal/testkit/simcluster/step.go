@@ -89,6 +89,8 @@ func (c steppedConn) TryWrite(p []byte) int {
 	return c.Conn.(wire.TryWriter).TryWrite(p)
 }
 
+func (c steppedConn) Packets() (sent, resent uint32) { return c.Conn.(wire.PacketCounter).Packets() }
+
 type steppedDisk struct {
 	volume.Disk
 	step func(StepKind)

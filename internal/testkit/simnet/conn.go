@@ -17,6 +17,8 @@ const window = 1 << 20
 // burst is how many bytes arrive together from a host whose speed is limited.
 const burst = 16 << 10
 
+const packetBytes = 1448
+
 // segment is one write, or the end of a stream.
 type segment struct {
 	bytes   []byte
@@ -39,6 +41,7 @@ type conn struct {
 	ending   *segment // follows the inbox
 	closed   bool
 	sentBy   time.Time // all that has been written, if the speed is limited
+	packets  uint32    // that it has sent on a lossy link
 
 	readDeadline, writeDeadline time.Time
 }
@@ -133,6 +136,13 @@ func (c *conn) TryWrite(p []byte) int {
 	return c.send(p)
 }
 
+// Packets implements wire.PacketCounter.
+func (c *conn) Packets() (sent, resent uint32) {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	return c.packets, c.packets / max(1, c.out.losesOneIn)
+}
+
 func (c *conn) writeFailure() error {
 	switch {
 	case c.closed:
@@ -157,6 +167,9 @@ func (c *conn) send(p []byte) int {
 		to.inbox = append(to.inbox, segment{bytes: p, arrives: c.arrival(len(p))})
 	} else {
 		c.trickle(p)
+	}
+	if c.out.losesOneIn != 0 {
+		c.packets += uint32((len(p) + packetBytes - 1) / packetBytes)
 	}
 	to.buffered += len(p)
 	c.out.from.sent.Messages++

@@ -68,6 +68,8 @@ func (n *Net) Sent(name string) Traffic {
 
 // path is one direction between two machines.
 type path struct {
+	losesOneIn uint32 // of its packets, or zero
+
 	from, to *machine
 	random   *rand.Rand
 	delay    *delay // nil for the Net's
@@ -116,6 +118,14 @@ func (n *Net) SetLinkDelay(from, to string, least, most time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.path(from, to).delay = &delay{least, most}
+}
+
+// SetLinkLoss has one host count one in so many of its packets to another as sent twice. That delays none, as if TCP had
+// mended each loss at once. Packets are counted only on such links.
+func (n *Net) SetLinkLoss(from, to string, oneIn uint32) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.path(from, to).losesOneIn = oneIn
 }
 
 func (n *Net) machine(name string) *machine {

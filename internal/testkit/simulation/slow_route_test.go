@@ -60,6 +60,26 @@ func TestANodeWhoseLinkLosesSomePacketsIsNamed(t *testing.T) {
 	})
 }
 
+// No call is late here, so only the counts of packets show the loss.
+func TestANodeWhoseLostPacketsDelayNothingIsNamed(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
+		for _, from := range w.Names(simcluster.AllNodes) {
+			for _, to := range w.Names(simcluster.AllNodes) {
+				w.Net.SetLinkLoss(string(from), string(to), 1000)
+			}
+			w.Net.SetLinkLoss(string(from), "n1", 10)
+		}
+		writer := w.client("writer")
+		for i := range 40 {
+			w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 100<<10)
+		}
+		time.Sleep(5 * time.Second)
+		w.wantProblem("node n1", "sent twice")
+		w.wantNoneBlamed()
+	})
+}
+
 func TestANodeWhoseProxyRefusesItsPutsGivesUpItsShards(t *testing.T) {
 	t.Parallel()
 	for refusal, leastRefused := range map[error]int{bucket.ErrThrottled: 0, bucket.ErrTooLarge: 100 << 10, syscall.ECONNRESET: 100 << 10} {
