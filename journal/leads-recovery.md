@@ -19,7 +19,7 @@ These were suspected of 0.4.0.
 | A prune takes an expired run that it cannot read for a deleted one | Not staged. By the code, its packs then stay, which only wastes room. |
 | A backup holds names and bytes that its snapshot does not | True by design, since it sends whole objects. A restored tree has no name for them. |
 | A node of 0.3.0 wakes after finalizing, or a command of 0.3.0 calls off `finalize --after` | Not tried. What that node does is in the released program, which no fix can change. |
-| A backup is copied over a bucket, and `history/` is deleted too | Not staged. That deletes the only evidence, and [the procedure is withdrawn](restore.md). |
+| X3: a backup is copied over a bucket, and `history/` is deleted too | Staged on real processes with 24 files, three undone runs and a salvage. All files were right if the tree had run since, whichever of the configuration and the watermarks was then lost. They were also right without a run if the watermarks were left, or if the copy had deleted all other objects. With no run, no configuration and no watermarks, all 24 had the undone run's bytes. That is the last state that was flushed, and nothing in the bucket then says that it was undone, so no fix is possible. [The procedure is withdrawn](restore.md). |
 | A living owner waits for a salvage once its other two volumes are declared lost | Not repeated. In three simulated runs both were declared lost 40 ms after their deaths, and a write went on within 4.3 s with no salvage. |
 | A snapshot from between two salvages passes the backup's guard | Reproduced, and fixed as [R23](bugs/R23-a-backup-from-between-two-salvages.md). |
 | A backup's target lies inside another tree's prefix | It was not refused, and now is: [R24](bugs/R24-backups-inside-another-tree.md). |

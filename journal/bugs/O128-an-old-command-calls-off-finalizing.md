@@ -1,13 +1,22 @@
 # O128: a command of 0.4.0 calls off a scheduled finalizing
 
+**Open** only if the planner misses the epoch that a command of 0.3.0 has written.
+
 **Found by** a tester, a model, on real processes. No release has it.
 
 **How it showed.** After `shoal upgrade finalize --after`, the `shoal node lost` of 0.4.0 ended the schedule.
 
 **Cause.** That release drops the field which names the schedule's level. The planner then took it for a schedule that 0.4.0 had set for its own level.
 
-**Fix.** The planner doubts a schedule only on a tree below 0.4.0's level, since that release sets none on any other. On such a tree the two cases store the same bytes, so the schedule still ends, and `status` says to finalize.
+**Fix.** The planner doubts a schedule only on a tree below 0.4.0's level, since that release sets none on any other.
 
-**Cost.** None.
+On such a tree the two cases store the same bytes, and a command of 0.3.0 drops the time too. So each node also remembers the schedule from one epoch to the next, and the planner puts it back, unless an old node has joined.
+An `--undo` is now stored even if the configuration shows no schedule, since one may be about to return. On a real tree of 0.3.0, the `node lost` of either release ended the schedule before, and no longer does.
 
-**Test.** `planner.TestACommandOfThePreviousReleaseCallsOffNoFinalizing`, seen to fail without the fix.
+**What is left.** Any node can store an `--undo`. A planner that has missed an epoch cannot tell whether that held one, and finalizing cannot be taken back, so it lets the schedule end.
+An object of its own for the schedule would close this. It was not built, since no single PUT could then change both it and the configuration, which an old node's join must do.
+
+**Cost.** One more epoch after such a command. That was not timed.
+
+**Tests.** `planner.TestACommandOfThePreviousReleaseCallsOffNoFinalizing`, `simcluster.TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree` and `TestAnUndoHoldsJustAfterAnOldCommand` were each seen to fail without their part of the fix.
+`TestOldCommandsInARowCallOffNoFinalizing` is marked as expected to fail.

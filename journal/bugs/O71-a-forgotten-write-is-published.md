@@ -1,6 +1,6 @@
 # O71: a rename publishes a short file whose write its client does not remember
 
-**Open** only for a write that left no trace, while its writer has not reached the salvaged shard.
+**Open** only for writes that left no trace, to a file that had been closed, while their writer has not reached the salvaged shard.
 
 **Found by** the author of the fix of [O49](O49-fsync-succeeds-after-a-salvage.md), a model, as a limit of its design.
 
@@ -16,7 +16,7 @@
 
 The first version stored the mark as a position, and compared it with the file's version. That failed, since a salvage raises every version that its shard shows.
 
-**What is left.** A write that no checkpoint describes leaves the bucket as if it had never been made. If its writer is gone, or is slower to reach the shard than the rename, nothing can tell the file from a whole one.
+**What is left.** A file is opened again after its close has reached the bucket, and no checkpoint describes any of the new writes. The bucket is then as if they had never been made. If their writer is gone, or is slower to reach the shard than the rename, nothing can tell the file from a whole one.
 A Go client that no longer knows which file a name stands for is like another worker here.
 
 **Why no fix is possible for that.** Take two runs. In both, a file is written, closed and flushed. In the second, a worker then opens it again and writes, while no node can reach the bucket. In both, that worker and all the journals are then lost.
@@ -31,7 +31,21 @@ The client now remembers the mark as it does a write, and the mount counts only 
 **A new file does leave a trace.** Under `--when-read-only` it is marked until its maker has closed it. If a salvage finds the mark, the file is now refused like a short one, at no cost to any call. That also bars a whole file whose close alone was lost.
 
 We built the same for every new file, and did not keep it. In `bench create-own` the servers took 6.8 operations for each file where they had taken 4.0, and made 703, 667 and 647 files a second against 661, 794 and 741, in alternating runs on a busy machine.
-Three tests of the salvage failed, since whole files of a client that tells of no close were barred however old they were. A create would have to promise its close. That was not built. It cannot help a file that was opened again.
+Three tests of the salvage failed, since whole files of a client that tells of no close were barred however old they were.
+
+**So a writer now promises its close.** A mount or a Go client sets a flag in each create for writing, and in each change to the bytes of a file that it has open for writing. The inode then names that client. After the last close the client tells the owner, in the background and by the call that reports lost writes.
+A salvage that finds the name bars the file until its bytes change, or its writer reports that nothing is missing. A client that makes no promise leaves no name. This also covers a file that was opened again, once a checkpoint has its truncation or its first write.
+
+On real processes a flush came between a file's two writes, the mount ended, and all journals were lost. Before, another mount renamed the first half. Now it gets EIO. In the same run none of 261 whole files was barred. Those had been renamed at once after their close, closed just before an unmount, or kept open through a remount.
+
+| Tried or weighed | Result |
+| --- | --- |
+| The Go client's `Close` waits up to 1 s for the owner to hear | It was written and taken out. `TestCloseInAHealthyClusterSucceeds` demands a close that takes no time. `FS.Close` waits instead |
+| The client forgets a stored write of an open file, as it did | By the code, its own rename of a whole file would be refused if only the close was lost. It now remembers the write until the close is stored |
+| The inode lists all its writers | Not built. It names the last, so a second writer's close ends the cover until the next write. So does a close that is overtaken by the next open's write |
+
+**Cost.** COST
+A whole file stays barred after a salvage if its writer died before it had told of the close, or was a Go program that exited without `FS.Close`. `truncate -s +0` accepts it.
 
 | Passed over | Why |
 | --- | --- |
@@ -40,4 +54,5 @@ Three tests of the salvage failed, since whole files of a client that tells of n
 | Let `touch` clear the mark, as it does for `fsck` | `rsync` and `cp -p` set the times just before they rename |
 
 **Tests.** `fsck.TestAClosedFileIsRememberedHoweverManyOthersAreWritten`, `TestNobodyPublishesAFileInWhichASalvageUndidAWrite` and `TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite` are for the fix, as is `TestNobodyPublishesAFileThatWasUnclosedAtASalvage`.
+`client.TestNobodyPublishesAFileThatACheckpointHasCaughtHalfWritten` and `mount.TestAnotherWorkerPublishesNoFileThatACheckpointHasCaughtHalfWritten` are for the promise. `client.TestAWholeFileCanBePublishedThoughASalvageHasLostItsClose` and `TestAClientThatEndsLeavesNoFileBarredByALaterSalvage` show that it bars no whole file of a living writer.
 `TestNobodyPublishesAFileWhoseWriterIsGone` is marked as expected to fail.

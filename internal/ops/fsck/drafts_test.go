@@ -200,6 +200,7 @@ func TestNobodyPublishesAFileWhoseWriterIsGone(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 108, Shards: 1}, func(w *world) {
 		draft := w.put(ident.Root, "draft", 0)
 		w.must(w.Admin().Flush(w.ctx, nil))
+		w.c.Open(draft).WillClose(false)
 		w.write(draft, 0, contents("lost", textureSize))
 		w.c.Close()
 		loseJournals(w)
