@@ -175,6 +175,23 @@ func TestAClientForgetsItsWritesOnceTheyAreInTheBucket(t *testing.T) {
 	})
 }
 
+// Its own rename must show that the file is whole, if a salvage loses only the close.
+func TestAClientRemembersAWriteUntilItsCloseIsInTheBucket(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 110, Shards: 1}, func(w *world) {
+		file := w.c.Open(w.put(ident.Root, "draft", 0))
+		file.WillClose(false)
+		w.write(file.Ino(), 0, contents("frame", 100))
+		for _, want := range []int{1, 0} {
+			w.must(w.Admin().Flush(w.ctx, nil))
+			if time.Sleep(time.Minute); w.c.Drafts() != want {
+				w.Errorf("the client remembers %d files, want %d", w.c.Drafts(), want)
+			}
+			file.Close()
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestNobodyPublishesAFileThatWasUnclosedAtASalvage(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 108, Shards: 1}, func(w *world) {
 		dir := w.mkdir(ident.Root, "published")

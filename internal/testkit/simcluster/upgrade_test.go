@@ -102,15 +102,23 @@ func TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree(t *testing.T) {
 	}
 }
 
+// The nodes have read the configuration without the schedule, and have yet to store it again.
 func TestAnUndoHoldsJustAfterAnOldCommand(t *testing.T) {
-	for _, pause := range []time.Duration{0, time.Second, 2 * time.Second} {
-		if finalizesAfter(t, func(w *world) {
-			w.writeAsOldCommand(level.Oldest)
-			time.Sleep(pause)
-			w.check(w.Admin().FinalizeAt(w.ctx, time.Time{}, nil))
-		}) {
-			t.Errorf("an undo after %v has had no effect", pause)
+	if finalizesAfter(t, func(w *world) {
+		mended := time.Now().Add(5 * time.Second)
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.SetProxy(name, func(bodyBytes int) error {
+				if bodyBytes > 0 && time.Now().Before(mended) {
+					return bucket.ErrThrottled
+				}
+				return nil
+			})
 		}
+		w.writeAsOldCommand(level.Oldest)
+		time.Sleep(4 * time.Second)
+		w.check(w.Admin().FinalizeAt(w.ctx, time.Time{}, nil))
+	}) {
+		t.Error("the undo has had no effect")
 	}
 }
 
