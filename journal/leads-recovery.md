@@ -18,7 +18,8 @@ These were suspected of 0.4.0.
 | `status` says that programs get EIO while none does | Not staged. It counts the nodes' failed reads, and not the programs'. It now says that they may. |
 | A prune takes an expired run that it cannot read for a deleted one | Not staged. By the code, its packs then stay, which only wastes room. |
 | A backup holds names and bytes that its snapshot does not | True by design, since it sends whole objects. A restored tree has no name for them. |
-| A node of 0.3.0 wakes after finalizing, or a command of 0.3.0 calls off `finalize --after` | Not tried. What that node does is in the released program, which no fix can change. |
+| X49: a node of 0.3.0 wakes after finalizing | Reproduced with the released program. In 30 s it only read the configuration and wrote its pulse. A mount that knew only its address read nothing stale, and a crash of its namesake held writes for 3.5 s. It never exits, which no fix can change. But its pulse could hide the namesake's, which is fixed as [O129](bugs/O129-a-lost-nodes-pulse-hides-its-namesake.md). |
+| A command of 0.3.0 calls off `finalize --after` | Reproduced, and narrowed as [O128](bugs/O128-an-old-command-calls-off-finalizing.md). |
 | X3: a backup is copied over a bucket, and `history/` is deleted too | Staged on real processes with 24 files, three undone runs and a salvage. All files were right if the tree had run since, whichever of the configuration and the watermarks was then lost. They were also right without a run if the watermarks were left, or if the copy had deleted all other objects. With no run, no configuration and no watermarks, all 24 had the undone run's bytes. That is the last state that was flushed, and nothing in the bucket then says that it was undone, so no fix is possible. [The procedure is withdrawn](restore.md). |
 | A living owner waits for a salvage once its other two volumes are declared lost | Not repeated. In three simulated runs both were declared lost 40 ms after their deaths, and a write went on within 4.3 s with no salvage. |
 | A snapshot from between two salvages passes the backup's guard | Reproduced, and fixed as [R23](bugs/R23-a-backup-from-between-two-salvages.md). |

@@ -44,9 +44,12 @@ On 9f2ef4a1, 2 of 5,000 seeds from 700,000 on failed, and 2 of 520 disasters. No
 | --- | --- | --- |
 | 701547 | A starting node exited. | The system. [B37](bugs/B37-garbled-replies-end-a-starting-node.md) is fixed. |
 | 704430 | One client's calls waited 14.5 s in a one-way cut. | The system. [V21](bugs/V21-a-nodes-pings-hide-a-one-way-cut.md) is fixed. |
-| disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write, has not been flushed on request since, and whose time is that of its start. A reviewer, a model, noted that a time stuck at the start would now pass on just those shards. |
+| disasters 1060115 and 4060001 | A second salvage gave a time that was 6 and 13 s before the oldest lost change. | The judge. A writer had marked its file as short just after the first salvage, and the second disaster lost that change, of which the judge knew nothing. The seeds failed in 3 of 6 runs, and in none of 16 if the mark did not count as a change. The judge now counts it, on a shard that has lost an acknowledged write, has not been flushed on request since, and whose time is that of its start. A reviewer, a model, noted that a time stuck at the start would now pass on just those shards. See below for what replaced that. |
 
 After its fix, seed 704430 passed 72 runs in a row. At least two runs just before those had failed, and we do not know how: a later pass in the same process removes a seed's trace, and we had kept only the last line of output.
+
+Another reviewer, a model, replaced the judge's excuse for a lost mark with evidence. The file must have lost an acknowledged write, its writer must have heard the owner's answer since the last flush, and a link to it must now succeed. The time is then held to that answer's.
+The excuse had also gone by a flush that the judge itself makes after the salvage. With that mistake, seed 4060001 failed in 2 of 17 runs. JUDGE
 
 Seed 800310 ran out of the two minutes that its cold audit has, in 5 of 6 runs. Nothing hung: the files took 36 s, the search of the audit log 58 s, and the three snapshots 35 s.
 The search lists 780 objects twice, in pages of three at 100 ms each. Its second listing is new, and finds the moves that happen during a search. Listing only the latest keys would not help here, since clocks may differ by longer than the run.

@@ -14,3 +14,4 @@ A mount that cannot see or trace the caller still makes it wait.
 **Cost.** One more look at `/proc` for a request about a root that has no lease. That was not timed.
 
 **Test.** `mount.TestAMountThatOutlivesARestoreCanBeUnmounted`, seen to fail without the fix. It replaces a marked test that ran `stat` in the place of `umount`. A plain `stat` must still wait.
+A reviewer, a model, found that nothing checked this, so a mount that answered every program would have passed. The test now checks it with a `stat` that is named `umount`. It fails without the fix, and with such a mount.

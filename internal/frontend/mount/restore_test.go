@@ -109,6 +109,12 @@ func TestAMountThatOutlivesARestoreCanBeUnmounted(t *testing.T) {
 	startLocal(ctx, t, restoreOf(ctx, t, c))
 	time.Sleep(5 * time.Second) // for the leases
 
+	impostor := filepath.Join(t.TempDir(), "umount")
+	must(t, os.Symlink("/usr/bin/stat", impostor))
+	if exec.Command("timeout", "-s", "KILL", "2", impostor, a.root).Run() == nil {
+		t.Error("another program of that name has been given the folder's old attributes")
+	}
+
 	timeout, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	must(t, exec.CommandContext(timeout, "umount", a.root).Run())
