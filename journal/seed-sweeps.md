@@ -49,7 +49,7 @@ On 9f2ef4a1, 2 of 5,000 seeds from 700,000 on failed, and 2 of 520 disasters. No
 After its fix, seed 704430 passed 72 runs in a row. At least two runs just before those had failed, and we do not know how: a later pass in the same process removes a seed's trace, and we had kept only the last line of output.
 
 Another reviewer, a model, replaced the judge's excuse for a lost mark with evidence. The file must have lost an acknowledged write, its writer must have heard the owner's answer since the last flush, and a link to it must now succeed. The time is then held to that answer's.
-The excuse had also gone by a flush that the judge itself makes after the salvage. With that mistake, seed 4060001 failed in 2 of 17 runs. JUDGE
+The excuse had also gone by a flush that the judge itself makes after the salvage. With that mistake, seed 4060001 failed in 2 of 17 runs. Without it, that seed and 1060115 each passed 30 times.
 
 Seed 800310 ran out of the two minutes that its cold audit has, in 5 of 6 runs. Nothing hung: the files took 36 s, the search of the audit log 58 s, and the three snapshots 35 s.
 The search lists 780 objects twice, in pages of three at 100 ms each. Its second listing is new, and finds the moves that happen during a search. Listing only the latest keys would not help here, since clocks may differ by longer than the run.
