@@ -50,7 +50,7 @@ If the tree does not allow ACLs, modes are narrowed so that nobody gains a right
 	// This lets a tree be read through NFS 4 or SMB. It is off, since a copy may then let in somebody whom a hidden ACL kept out.
 	// Turn it on if the modes say everything. See "The switches" in journal/import.md.
 	cmd.Flags().BoolVar(&c.job.TrustModes, "trust-modes", false, "accept a source that does not show POSIX ACLs, such as NFS 4, and go by its modes alone")
-	cmd.Flags().StringArrayVar(&c.job.FormerMounts, "former-mount", nil, "accept that no mount is missing at this `path`, which starts at FOLDER; may be repeated")
+	cmd.Flags().StringArrayVar(&c.job.FormerMounts, "former-mount", nil, "accept that no mount is missing at this local `subfolder` of FOLDER, given from there; may be repeated")
 	return cmd
 }
 
