@@ -14,7 +14,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -71,6 +70,7 @@ func TestNoFolderDodgesThePublishingWalkWhileItsOwnerForgets(t *testing.T) {
 }
 
 func TestNoFolderDodgesThePublishingWalkBeforeTheUpgrade(t *testing.T) {
-	knownbug.Open(t, "D22", "the file is not for publishing: <nil>")
+	publishBesideADodger(t, level.Previous)
+	defer fsclient.PretendOldOwners()()
 	publishBesideADodger(t, level.Previous)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
@@ -24,9 +25,6 @@ import (
 
 // mostPasses also bounds the tries for one name.
 const mostPasses = 32
-
-// mostRelistings bounds the passes that are made only because a folder has changed, while no owner tells of arrivals.
-const mostRelistings = 3
 
 // testHookListing lets a test move things just before a folder is listed.
 var testHookListing = func(ident.Ino) {}
@@ -167,7 +165,7 @@ func (p *publishing) countLink(ctx context.Context, dir ident.Ino, file *fsop.At
 // folder that the walk had missed would have been among the arrivals of a walked one, or of a new one.
 func (p *publishing) catchUp(ctx context.Context) error {
 	isNew := map[ident.Ino]bool{}
-	for pass := range mostPasses {
+	for range mostPasses {
 		again, asked := false, map[ident.Ino]bool{}
 		for next := slices.Collect(maps.Values(p.folders)); len(next) > 0; {
 			found, err := p.gather(ctx, next)
@@ -177,10 +175,7 @@ func (p *publishing) catchUp(ctx context.Context) error {
 			for _, ino := range found.made {
 				isNew[ino] = true
 			}
-			next, again = nil, again || found.deserted && (p.knowsArrivals() || pass < mostRelistings)
-			if p.knowsArrivals() {
-				found.arrived, found.relisted = append(found.arrived, found.relisted...), nil
-			}
+			next, again = nil, again || found.deserted
 			for _, at := range found.arrived {
 				switch {
 				case p.hasEntered(at.Ino), asked[at.Ino]:
@@ -190,7 +185,7 @@ func (p *publishing) catchUp(ctx context.Context) error {
 					again = true
 				}
 			}
-			for _, at := range slices.Concat(found.arrived, found.relisted) {
+			for _, at := range found.arrived {
 				if p.hasEntered(at.Ino) || !p.hasEntered(at.dir) {
 					continue
 				} else if err := p.client.walk(ctx, at, true, p.visit); err != nil {
@@ -207,9 +202,9 @@ func (p *publishing) catchUp(ctx context.Context) error {
 
 // newcomers are the subfolders that have come to some folders. If an owner has forgotten that, all are relisted.
 type newcomers struct {
-	arrived, relisted []listed
-	made              []ident.Ino
-	deserted          bool // It is set if one may have left before the relisting.
+	arrived  []listed
+	made     []ident.Ino
+	deserted bool // It is set if one may have left before the relisting.
 }
 
 func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found newcomers, _ error) {
@@ -230,7 +225,7 @@ func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			f.since, found.deserted = now.Attr.DataVersion, found.deserted || now.Forgotten && now.Deserted
-			found.relisted = append(found.relisted, f.subfolders(all)...)
+			found.arrived = append(found.arrived, f.subfolders(all)...)
 			found.arrived, found.made = append(found.arrived, f.subfolders(now.Entries)...), append(found.made, now.Made...)
 			return nil
 		})
@@ -239,13 +234,11 @@ func (p *publishing) gather(ctx context.Context, folders []*walkedFolder) (found
 	return found, err
 }
 
-func (p *publishing) knowsArrivals() bool { return level.GuardedJobs.Open(p.client.Level()) }
-
 // relist also reports whether a subfolder may have left between the folder's last pass and the end of the listing.
 func (p *publishing) relist(ctx context.Context, f *walkedFolder) (_ []fsop.DirEntry, deserted bool, _ error) {
 	testHookListing(f.ino)
 	_, all, err := p.client.Bulk(0).List(ctx, f.ino)
-	if err != nil || !p.knowsArrivals() {
+	if err != nil {
 		return all, true, err
 	}
 	after, err := p.arrivals(ctx, f)
@@ -261,15 +254,27 @@ func (f *walkedFolder) subfolders(entries []fsop.DirEntry) (all []listed) {
 	return all
 }
 
+// testOldOwners lets a test pretend that no owner has the method.
+var testOldOwners bool
+
+// arrivals takes any change for the loss of a subfolder if the owner runs 0.4.0, which tells no more.
 func (p *publishing) arrivals(ctx context.Context, f *walkedFolder) (*treejob.ArrivalsReply, error) {
-	if p.knowsArrivals() {
-		return p.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: f.ino, Since: f.since})
+	var reply *treejob.ArrivalsReply
+	err := p.client.toOwner(ctx, f.ino.Shard(), func(ctx context.Context, addr string) (err error) {
+		reply, _, err = treejob.Arrivals.Call(ctx, p.client.wire, addr, &treejob.ArrivalsRequest{Folder: f.ino, Since: f.since})
+		if (wire.Is(err, wire.Invalid) || testOldOwners) && !level.GuardedJobs.Open(p.client.Level()) {
+			reply, err = nil, nil
+		}
+		return err
+	})
+	if err != nil || reply != nil {
+		return reply, err
 	}
 	now, err := p.stat(ctx, f.ino)
 	if err != nil {
 		return nil, err
 	}
-	return &treejob.ArrivalsReply{Attr: now.Attr, Forgotten: now.DataVersion > f.since}, nil
+	return &treejob.ArrivalsReply{Attr: now.Attr, Forgotten: now.DataVersion > f.since, Deserted: now.DataVersion > f.since}, nil
 }
 
 // awaitMakers publishes the read-only files whose makers have gone. Only time tells those from makers that are at work.

@@ -26,6 +26,7 @@ type cloning struct {
 	walkedAt clock.Instant // It is when the catch-up began.
 	// givenPath is treejob.Spec.Path.
 	givenPath string
+	lineage   uint64 // It is treejob.Job.Lineage.
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
 	ledger
@@ -176,6 +177,9 @@ func (c *cloning) copyInode(ctx context.Context, from place, inode original, dir
 		return c.copyFolder(ctx, from, inode, dir, name)
 	case inode.Nlink > 1:
 		return c.copyOrLink(ctx, inode, dir, name)
+	}
+	if first, has := c.links.Load(inode.Ino); has && first.(*firstLink).from.Version < inode.Version {
+		first.(*firstLink).parted.Store(true)
 	}
 	_, copied, err := c.copyFile(ctx, inode, dir, name)
 	return copied, err

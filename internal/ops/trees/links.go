@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -23,6 +24,8 @@ type firstLink struct {
 	made   chan struct{} // It is closed once ino and copied are set, or have failed to be.
 	ino    ident.Ino
 	copied state
+	// parted is set once the file has been found with one name again, which has a later copy of its own.
+	parted atomic.Bool
 
 	mu    sync.Mutex // It guards names.
 	names []linkName
@@ -91,10 +94,65 @@ func differsInBytesOrRights(was fsop.Attr, now *fsop.Attr) bool {
 
 // updateLinks comes after the catch-up, and gives each copy the times and extended attributes of its newest name.
 func (c *cloning) updateLinks(ctx context.Context) (err error) {
+	if err := c.joinLinks(ctx); err != nil {
+		return err
+	}
 	c.links.Range(func(_, first any) bool {
 		err = c.updateLink(ctx, first.(*firstLink))
 		return err == nil
 	})
+	return err
+}
+
+// joinLinks mends the files that were copied with one name, and again once they had gained another.
+func (c *cloning) joinLinks(ctx context.Context) error {
+	linked := map[*firstLink]map[[2]uint64]bool{} // It has the folder and the nameHash of each name of a copy.
+	for _, f := range c.met {
+		lone := map[uint64]*firstLink{}
+		for hash, ino := range f.has {
+			known, _ := c.links.Load(ino)
+			first, has := known.(*firstLink)
+			if !has || !f.isKept() || first.parted.Load() {
+				continue
+			}
+			if linked[first] == nil {
+				linked[first] = map[[2]uint64]bool{}
+				for at := range c.keptNames(first) {
+					linked[first][[2]uint64{uint64(at.dir), nameHash(at.name)}] = true
+				}
+			}
+			if len(linked[first]) > 0 && first.ino != 0 && !linked[first][[2]uint64{uint64(f.made.Ino), hash}] {
+				lone[hash] = first
+			}
+		}
+		if len(lone) == 0 {
+			continue
+		}
+		err := c.each(ctx, c.live, f.path, &f.made, func(ctx context.Context, at place) error {
+			if first := lone[nameHash(at.Name)]; first != nil {
+				return at.fail("clone", c.joinLink(ctx, first, f, at))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinLink puts a link in the place of an earlier copy, unless its name may have gone before the file had the other.
+func (c *cloning) joinLink(ctx context.Context, first *firstLink, in *folder, copied place) error {
+	stayed, err := c.nameHasStayed(ctx, in, copied.Name, first.from)
+	if errors.Is(err, errLinkChanged) {
+		return nil
+	} else if !stayed {
+		return err
+	}
+	first.note(linkName{in: in.made.Ino, name: copied.Name})
+	if err = c.uncounted().remove(ctx, copied); err == nil {
+		_, err = c.client.Link(ctx, c.user, fsop.Link{Dir: in.made.Ino, Name: copied.Name, Ino: first.ino})
+	}
 	return err
 }
 

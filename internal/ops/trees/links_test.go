@@ -154,3 +154,20 @@ func TestACloneEndsBesideAJobThatKeepsLinkingOldVersions(t *testing.T) {
 		s.ino("/copy/pub/cur")
 	})
 }
+
+func TestACloneKeepsALinkThatAFileGainsAheadOfItsWalk(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("src/late", 0o755), s.tree.WriteFile("src/f", nil, 0o644))
+		defer trees.BeforeCopying(func(path string) {
+			if strings.HasSuffix(path, "/late") {
+				time.Sleep(5 * time.Second)
+				if err := s.tree.Link("src/f", "src/late/g"); err != nil {
+					s.Error(err)
+				}
+			}
+		})()
+		if s.must(s.job(root).Clone(s.ctx, "/src", "/copy")); s.ino("/copy/f") != s.ino("/copy/late/g") {
+			s.Error("the link is split")
+		}
+	})
+}

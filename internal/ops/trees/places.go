@@ -149,7 +149,13 @@ func (c *cloning) foldersAbove(ctx context.Context, source place) (above []*fsop
 
 // checkPath fails if the caller's path no longer leads to the source. A run may begin long after its command.
 func (c *cloning) checkPath(ctx context.Context, source place) error {
-	if c.givenPath == "" || !c.checksPlaces() {
+	if c.lineage != 0 && c.checksPlaces() {
+		now, err := treejob.Lineage(ctx, source.dir.Ino, c.client.Arrivals)
+		if unlessGone(err) == nil && now != c.lineage {
+			return errLeft(source.path)
+		}
+		return source.fail("clone", err)
+	} else if c.givenPath == "" || !c.checksPlaces() {
 		return nil
 	}
 	names, err := splitPath(c.givenPath)

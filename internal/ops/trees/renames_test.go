@@ -331,7 +331,7 @@ func TestARefusedCloneLeavesNothingWhateverItsModes(t *testing.T) {
 
 func TestACloneThatHasWaitedDoesNotFollowItsShowToAnotherName(t *testing.T) {
 	withShot(t, func(s studio) {
-		s.must(s.tree.MkdirAll("cur/sh0/frames", 0o755), s.tree.MkdirAll("slow/held", 0o755))
+		s.must(s.tree.MkdirAll("cur/sh0/frames", 0o755), s.tree.MkdirAll("slow/held", 0o755), s.tree.MkdirAll("still/sh0", 0o755))
 		held, moved := make(chan struct{}), make(chan struct{})
 		defer trees.BeforeCopying(func(path string) {
 			if strings.HasSuffix(path, "/held") {
@@ -351,6 +351,20 @@ func TestACloneThatHasWaitedDoesNotFollowItsShowToAnotherName(t *testing.T) {
 				s.Errorf("the clone gives %v", err)
 			}
 		})
+		for name, wasMoved := range map[string]bool{"cur": true, "still": false} { // A command of 0.4.0 sends no path.
+			req := &treejob.Request{Spec: treejob.Spec{
+				ID: uint64(len(name)), Target: treejob.Place{Dir: ident.Root, Name: "of-" + name}, Source: treejob.Place{Dir: s.ino(name), Name: "sh0", Ino: s.ino(name + "/sh0")},
+			}}
+			commands.Go(func() {
+				status, err := s.inner.AskJob(s.ctx, req)
+				for req.Follow = true; err == nil && !status.Over; {
+					status, err = s.inner.AskJob(s.ctx, req)
+				}
+				if err != nil || wasMoved != strings.Contains(status.Failure, "was moved") || !wasMoved && status.Failure != "" {
+					s.Errorf("the old command's clone of %s gives %+v, %v", name, status, err)
+				}
+			})
+		}
 		time.Sleep(time.Second)
 		s.must(s.tree.Rename("cur", "old"), s.tree.Remove("old/sh0/frames"))
 	})

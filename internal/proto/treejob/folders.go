@@ -1,6 +1,8 @@
 package treejob
 
 import (
+	"context"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -13,7 +15,7 @@ import (
 //msgp:vartuple Ref CondemnRequest ArrivalsRequest ArrivalsReply
 //msgp:limit arrays:65536
 
-// A folder's owner answers these. They need level.GuardedJobs.
+// A folder's owner answers these. They need level.GuardedJobs, but a node that has Arrivals answers it at any level.
 var (
 	// Condemn keeps a folder from being renamed until a job is over. It fails with ESTALE if the folder has left its parent.
 	Condemn = wire.Method[CondemnRequest, wire.Empty]{ID: 664, Name: "condemn", Role: creds.Node}
@@ -58,4 +60,22 @@ type ArrivalsReply struct {
 	KnownFor time.Duration
 	// Deserted goes with Forgotten too. It is set if a subfolder may have left since the version that was asked about.
 	Deserted bool
+}
+
+// Lineage returns a number that is not zero, and changes whenever a folder or one above it is moved. It asks by Arrivals.
+func Lineage(ctx context.Context, folder ident.Ino, ask func(context.Context, *ArrivalsRequest) (*ArrivalsReply, error)) (sum uint64, _ error) {
+	const deepest, multiplier = 1 << 14, 0x9e3779b97f4a7c15
+	for range deepest {
+		if folder == ident.Root {
+			return max(sum, 1), nil
+		}
+		now, err := ask(ctx, &ArrivalsRequest{Folder: folder, Since: ^ident.Pos(0)})
+		if err != nil {
+			return 0, err
+		} else if !now.Attr.IsDir() {
+			return 0, syscall.ENOTDIR
+		}
+		sum, folder = (sum*multiplier+uint64(folder))*multiplier+uint64(now.Named), now.Attr.Parent
+	}
+	return 0, syscall.ELOOP
 }

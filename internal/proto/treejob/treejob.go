@@ -83,6 +83,8 @@ type Job struct {
 	EndedAt fsop.Time
 	// Unheard is set from Request.WillConfirm until Request.Confirm.
 	Unheard bool
+	// Lineage stands in for a Path that the caller has not sent. It is the Lineage of the Source's folder as the job began, or zero.
+	Lineage uint64
 }
 
 // Run is one owner's attempt at a job. An earlier owner's may still be making changes.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -45,6 +45,7 @@ func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Unheard)
+	o = msgp.AppendUint64(o, z.Lineage)
 	return
 }
 
@@ -139,6 +140,14 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lineage, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -153,7 +162,7 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Job) Msgsize() (s int) {
-	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize
+	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -91,6 +93,20 @@ func (o foreman) take(ctx context.Context, req *treejob.Request) (job treejob.Jo
 		return job, wire.Errorf(wire.Invalid, "a job's names and groups may take %d bytes", largestJob)
 	} else if peer.Identity.SquashRoot {
 		asked.User = asked.User.Squashed()
+	}
+	if !req.Follow && req.Path == "" && req.Source.Dir != 0 && req.Snapshot == 0 && level.GuardedJobs.Open(o.host.config.Load().Level) {
+		var err error
+		asked.Lineage, err = treejob.Lineage(ctx, req.Source.Dir, func(ctx context.Context, r *treejob.ArrivalsRequest) (*treejob.ArrivalsReply, error) {
+			if int(r.Folder.Shard()) >= o.host.Router.Table().Shards() {
+				return nil, syscall.ESTALE
+			}
+			return ask(ctx, o.host, treejob.Arrivals, r.Folder.Shard(), r)
+		})
+		if err != nil && wire.AsError(err).Code == wire.Posix { // The run fails, and says why.
+			asked.Lineage = ^uint64(0)
+		} else if err != nil {
+			return job, err
+		}
 	}
 	err := accountant(o).updateCommitted(ctx, func(t *namespace.Txn) (err error) {
 		id := req.ID
