@@ -12,9 +12,10 @@ The tester suggested comparing the folder that an inode names. That is only a hi
 
 After the walk, the command asks each folder for its arrivals, [as a clone does](../jobs-beside-renames.md). Walking again until nothing changes was rejected, since a folder that keeps moving can dodge each pass.
 If an owner has forgotten its arrivals, the folder is listed again, and the pass counts only if the owner says that no subfolder has left it.
-The bug stays **open** at level 4. Changed folders are listed again up to four times there, and such a dodge is still possible. A node of 0.4.0 tells only that a folder has changed, and to refuse for that would fail the command beside any job that writes frames. A node of 0.4.0 ignores the version.
+At level 4 the command at first listed changed folders only four times, and a folder could dodge those. It now asks for arrivals there too, since that stores nothing.
+A node of 0.4.0 tells only that a folder has changed. The command then needs a pass in which none of that node's folders has, and otherwise fails after 32. So during a rolling upgrade it can fail beside busy jobs, which we had first avoided at the price of a wrong answer. Such a node also ignores the version.
 At first a folder had to be found just where it had arrived, and the test took up to 30 of the 32 passes. Any walked folder now does, and with pauses between its renames the test takes two or three.
 
 **Cost.** From the code: one more read for each folder in each pass, and up to two for each entry that is on another shard than its folder. The command keeps a record of each folder in memory. Any client that may write can now ask for arrivals.
 
-**Test.** Those in `fsclient/dodge_test.go`, of which the one for level 4 is marked, `client.TestNothingThatLeavesDuringTheWalkIsPublishedLater` and `client.TestFoldersThatMoveDuringTheWalkAreForPublishingToo`.
+**Test.** Those in `fsclient/dodge_test.go`, `client.TestNothingThatLeavesDuringTheWalkIsPublishedLater` and `client.TestFoldersThatMoveDuringTheWalkAreForPublishingToo`.

@@ -2,12 +2,12 @@
 
 **Found by** a tester, a model, on real processes.
 
-**How it showed.** Ten frames were links of one file, and each was renamed once during the walk. The clone succeeded with one of them.
+**How it showed.** Ten frames were links of one file, and each was renamed once during the walk. The clone succeeded with one of them. A file that the walk had passed with one name, and that gained another further on, became two files.
 
 **Cause.** The fix of [D31](D31-a-clone-splits-a-hard-link.md) knew of a file's links only once the walk had copied one.
 
-**Fix.** The catch-up goes by the file's own count of links.
+**Fix.** The catch-up goes by the file's own count of links. At the end, such an earlier copy gives way to a link if its name has stayed.
 
-**Cost.** None.
+**Cost.** From the code: one pass over the names in the runner's memory, and a listing of each folder that has such a copy.
 
-**Test.** `trees.TestACloneHasHardLinksThatAllMovedBehindItsWalk`, seen to fail without the fix.
+**Tests.** `trees.TestACloneHasHardLinksThatAllMovedBehindItsWalk` and `TestACloneKeepsALinkThatAFileGainsAheadOfItsWalk`, seen to fail without their fixes.

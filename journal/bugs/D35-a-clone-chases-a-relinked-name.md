@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real processes. It came with the fix of [D31](D31-a-clone-splits-a-hard-link.md).
 
-**How it showed.** A job pointed one name at one of 50 hard-linked files, ten times a second. Clones of the shot failed after their last round.
+**How it showed.** A job pointed one name at one of 50 hard-linked files, 50 times a second. Clones of the shot failed after their last round.
 
 **Cause.** Each round met a temporary name that had gone, and took the other name from its last file. Either might have been a link that had moved on, so it cost another round.
 

@@ -27,12 +27,14 @@ type cloning struct {
 	// givenPath is treejob.Spec.Path.
 	givenPath string
 	lineage   uint64 // It is treejob.Job.Lineage.
+	// toldArrivals is set if no owner runs 0.4.0. Should one come back, the clone fails.
+	toldArrivals bool
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
 	ledger
 }
 
-func (c *cloning) catchesUp() bool { return c.snapshot == 0 && c.guarded }
+func (c *cloning) catchesUp() bool { return c.snapshot == 0 && c.toldArrivals }
 
 // namesSnapshots reports whether a path leads into the folder of snapshots. As in a mount, a real entry hides that.
 func (j *Job) namesSnapshots(ctx context.Context, names []string) (bool, error) {
@@ -151,7 +153,7 @@ func (c *cloning) copyListed(ctx context.Context, from place, last state, dir id
 	if err == nil && c.checksPlaces() {
 		copied, err = c.copyChecked(ctx, from, inode, last, dir, name)
 	} else if err == nil {
-		if copied, err = c.copyInode(ctx, from, inode, dir, name); inode.IsDir() && !c.guarded {
+		if copied, err = c.copyInode(ctx, from, inode, dir, name); inode.IsDir() && !c.toldArrivals {
 			err = cmp.Or(c.checkStayed(ctx, from), err)
 		}
 	}

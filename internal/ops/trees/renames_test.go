@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -79,6 +81,32 @@ func TestARemovalFollowsNoFolderOutOfItsTree(t *testing.T) {
 		if !s.rescue(19*time.Millisecond, false) {
 			s.Error("without the rule nothing goes wrong")
 		}
+	})
+}
+
+func TestARemovalFollowsNoFolderOutOfItsTreeBeforeTheUpgrade(t *testing.T) {
+	knownbug.Open(t, "D2", "the folder that was moved out is harmed")
+	withShotAt(t, level.Previous, func(s studio) {
+		for _, delay := range []time.Duration{15 * time.Millisecond, 19 * time.Millisecond, 25 * time.Millisecond} {
+			if s.rescue(delay, false) {
+				s.Fatal("the folder that was moved out is harmed")
+			}
+		}
+	})
+}
+
+func TestACloneHasWhatMovedBehindItsWalkBeforeTheUpgrade(t *testing.T) {
+	withShotAt(t, level.Previous, func(s studio) {
+		s.must(s.tree.MkdirAll("src/late", 0o755), s.tree.WriteFile("src/late/f", nil, 0o644))
+		defer trees.BeforeCopying(func(path string) {
+			if strings.HasSuffix(path, "/late") {
+				if err := s.tree.Rename("src/late/f", "src/f"); err != nil {
+					s.Error(err)
+				}
+			}
+		})()
+		s.must(s.job(root).Clone(s.ctx, "/src", "/copy"))
+		s.ino("/copy/f")
 	})
 }
 

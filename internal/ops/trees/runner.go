@@ -103,6 +103,7 @@ func (r *running) enter(ctx context.Context, tree fsclient.Bulk, named treejob.P
 // buildClone starts afresh, since an earlier runner may still be changing what it has built.
 func (r *running) buildClone(ctx context.Context) error {
 	c := &cloning{Job: r.Job, source: r.client.Bulk(r.run.Snapshot), snapshot: r.run.Snapshot, clock: r.clock, givenPath: r.run.Path, lineage: r.run.Lineage}
+	c.toldArrivals = r.guarded || c.snapshot == 0 && r.client.AllTellArrivals(ctx)
 	source := place{path: treejob.SourcePath, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: r.run.Source.Ino}}}
 	err := r.tidy(ctx)
 	if errors.Is(err, errUntidy) { // The end of the run tries again.

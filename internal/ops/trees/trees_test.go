@@ -16,6 +16,7 @@ import (
 
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
@@ -42,13 +43,15 @@ func (s studio) must(errs ...error) {
 }
 
 // withShot runs a script on a cluster that has /shot, none of which is flushed yet.
-func withShot(t *testing.T, script func(studio)) {
+func withShot(t *testing.T, script func(studio)) { withShotAt(t, level.Current, script) }
+
+func withShotAt(t *testing.T, at level.Level, script func(studio)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		s := studio{T: t, ctx: ctx}
 		var err error
-		s.Cluster, err = simcluster.Up(ctx, simcluster.Options{Seed: 1, Shards: 4, DiskLatency: time.Millisecond, Bucket: &bucket.MemoryOptions{MinLatency: 20 * time.Millisecond}})
+		s.Cluster, err = simcluster.Up(ctx, simcluster.Options{Seed: 1, Shards: 4, Level: at, DiskLatency: time.Millisecond, Bucket: &bucket.MemoryOptions{MinLatency: 20 * time.Millisecond}})
 		s.must(err)
 		defer s.Close()
 		s.inner, err = s.Client(ctx, "worker", "a")
