@@ -15,13 +15,11 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/lab/fakes3"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestScripts(t *testing.T) { runScripts(t, "testdata") }
 
 func TestRootRestartsASquashingMountWhoseTopOnlyRootMayRead(t *testing.T) {
-	knownbug.Open(t, "F40", "name a folder in it that can be read")
 	if devtest.NeedFUSE(t); os.Geteuid() != 0 {
 		t.Skip("this needs root")
 	}

@@ -8,8 +8,13 @@
 
 **Fix.** Root opens the folder on a thread that has the ids of its owner and group, or of the user who has mounted it. A request that needs no open was passed over, since mounts of earlier releases would not know it, and they are the ones to upgrade.
 
-**Cost.** None. If a squashing mount's top belongs to user and group 0 and others may not read it, the command is still refused. It then says to name another folder in the mount, or to send SIGUSR1.
+That left a top of user and group 0 that others may not read. A squashing mount now lets root open such a folder with `O_APPEND`, which means nothing for a folder, and refuses to list anything through that descriptor.
+
+**Cost.** None.
 
 **Test.** `cli.TestScripts/projects` has the squashing mount, and was seen to fail without the fix. The user's mount was tried only by hand, in a guest with Linux 6.12.
 
-**Still open.** The refusal for a top of user and group 0 is a known issue. `cli.TestRootRestartsASquashingMountWhoseTopOnlyRootMayRead` shows it.
+`cli.TestRootRestartsASquashingMountWhoseTopOnlyRootMayRead` was the marked test. `mount.TestTheOpenForARestartListsNothingToASquashedRoot` guards the descriptor.
+
+**Still open** for such a top on a mount of 0.4.0, which refuses every open of it. The command then says to name another folder in the mount, or to send SIGUSR1.
+`mount.TestRootRestartsASquashingMountOfThePreviousReleaseWhoseTopOnlyRootMayRead` is marked as expected to fail.

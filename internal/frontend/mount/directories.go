@@ -244,6 +244,9 @@ const (
 )
 
 func (fs *fileSystem) readdir(r *request, dir *node) error {
+	if handleID(r) == restartHandle {
+		return unix.EACCES
+	}
 	return replyListing(r, fs.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino }, fs.trailOf(r.Thread()).listing.begin(r, dir))
 }
 

@@ -287,3 +287,23 @@ func TestACallThatIsGivenUpAfterThreePanicsLastsUntilItsChangeIsOver(t *testing.
 	}
 	f.a.wantContent("file", oldText)
 }
+
+func TestAMountThatIsKilledInItsOwnCallExits(t *testing.T) {
+	knownbug.Open(t, "X47", "whether the mount exited by itself is false")
+	needRoot(t)
+	a, b := twoMounts(t, mount.RuleNoGates)
+	a.write("file", "old")
+	b.open("file", os.O_WRONLY)
+	gate := mount.GatePath(b.dir, mount.AtOwnCall, "file")
+	must(t, os.WriteFile(gate, nil, 0o644))
+	log := a.open("file", os.O_WRONLY|os.O_APPEND)
+	eventually(t, "the mount waits for its own answer", func() bool {
+		add(t, log, "more")
+		_, err := os.Lstat(gate + ".reached")
+		return err == nil
+	})
+	stuck := time.AfterFunc(3*time.Second, func() { _ = unix.Unmount(b.dir, unix.MNT_FORCE|unix.MNT_DETACH) })
+	b.signal(t, unix.SIGKILL)
+	_ = b.process.Wait() // It was killed.
+	wantEqual(t, "whether the mount exited by itself", stuck.Stop(), true)
+}

@@ -55,13 +55,13 @@ func TestAnACLWithoutWritePermissionPublishesAFile(t *testing.T) {
 
 // mountedBy returns the folder as a mount of an earlier release shows it.
 func (f folder) mountedBy(t *testing.T, cluster *devcluster.Cluster, release level.Level) folder {
-	return f.mountedByProgram(t, cluster, devtest.ReleasedBinary(t, release))
+	return f.mountedByProgram(t, cluster, devtest.ReleasedBinary(t, release), cluster.CredentialFile(creds.Client))
 }
 
-func (f folder) mountedByProgram(t *testing.T, cluster *devcluster.Cluster, binary string) folder {
+func (f folder) mountedByProgram(t *testing.T, cluster *devcluster.Cluster, binary, credential string) folder {
 	dir := openTempDir(t)
 	said, err := exec.Command(binary, "mount", dir, "--detach", "--log-file", filepath.Join(t.TempDir(), "log"),
-		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", cluster.CredentialFile(creds.Client)).CombinedOutput()
+		"--addr", strings.Join(cluster.Addrs(), ","), "--credential", credential).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
@@ -135,7 +135,7 @@ func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
 	a, _ := twoMounts(t)
 	a.makeImmutable(".", "--when-read-only")
 	installed := devtest.ReleasedBinary(t, level.Previous)
-	b := a.mountedByProgram(t, cluster, installed)
+	b := a.mountedByProgram(t, cluster, installed, cluster.CredentialFile(creds.Client))
 	must(t, unix.Mknod(b.path("by mknod"), unix.S_IFREG|0o644, 0))
 	made := map[string]*os.File{}
 	for _, name := range []string{"by mknod", "by open"} {

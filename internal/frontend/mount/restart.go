@@ -27,6 +27,10 @@ const (
 	refusalSize = 4096
 	// restartCommand is _IOR('S', 0xb1, char[refusalSize]). The text is empty if the mount was restarted.
 	restartCommand = 2<<30 | refusalSize<<16 | 'S'<<8 | 0xb1
+
+	// onlyToRestart is a flag with which a squashed root may open any folder that it can reach. It gets restartHandle, which lists nothing.
+	onlyToRestart = unix.O_APPEND
+	restartHandle = ownHandle - 1
 )
 
 // Restart has the mount that shows a folder go on with the program that is now installed.
@@ -46,7 +50,7 @@ func Restart(ctx context.Context, dir string) error {
 }
 
 // askForRestart lets root pass for a user where it is shut out, as su would: by the kernel from a user's own mount, or from the
-// top by a credential that squashes root.
+// top by a squashing mount of 0.4.0.
 func askForRestart(dir string) error {
 	place, err := os.OpenFile(dir, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
@@ -56,7 +60,7 @@ func askForRestart(dir string) error {
 	path, isRoot := pathOf(int(place.Fd())), os.Geteuid() == 0
 	var folder *os.File
 	open := func() (err error) {
-		folder, err = os.Open(path)
+		folder, err = os.OpenFile(path, onlyToRestart, 0)
 		return errors.Unwrap(err) // The caller names the folder.
 	}
 	ask := func() error {

@@ -17,13 +17,20 @@ import (
 // mountedAs shows the folder through a new mount with a new credential.
 func (f folder) mountedAs(id creds.Identity) folder {
 	f.t.Helper()
-	authority, err := creds.LoadAuthority(cluster.Keyring().Authority())
-	must(f.t, err)
-	credential, err := authority.Issue(id)
-	must(f.t, err)
 	dir, err := os.MkdirTemp(scratch, "mnt-")
-	must(f.t, errors.Join(err, credential.Save(dir+".pem")))
-	return folder{startMountWith(f.t, cluster, dir, dir+".pem"), f.t, filepath.Join(dir, filepath.Base(f.root))}
+	must(f.t, err)
+	return folder{startMountWith(f.t, cluster, dir, issue(f.t, id)), f.t, filepath.Join(dir, filepath.Base(f.root))}
+}
+
+// issue returns the file of a new credential.
+func issue(t testing.TB, id creds.Identity) string {
+	authority, err := creds.LoadAuthority(cluster.Keyring().Authority())
+	must(t, err)
+	credential, err := authority.Issue(id)
+	must(t, err)
+	file := filepath.Join(t.TempDir(), "credential.pem")
+	must(t, credential.Save(file))
+	return file
 }
 
 func TestAReadOnlyCredentialChangesNothing(t *testing.T) {
