@@ -17,6 +17,7 @@ import (
 // read it at the speed of the page cache. The file or directory that is named can still be renamed, and such a file can be
 // removed or replaced. The user must own all of it. A call that has failed part-way can be repeated.
 // The root is refused with EINVAL, a symbolic link with ELOOP, and a tree in which a clone or a removal is at work with EBUSY.
+// The call stops with EIO at a file that has lost a write.
 func (f *FS) MakeImmutable(name string) error { return f.fixTree(name, f.client.MakeImmutable) }
 
 // MakeImmutableWhenReadOnly has each file below a directory become immutable, now and in future, once its maker has closed

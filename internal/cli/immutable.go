@@ -103,6 +103,8 @@ func explainNotImmutable(err error) error {
 		return fmt.Errorf("%w: the root cannot be immutable, so name a file or a folder in it", err)
 	case errors.Is(err, syscall.EBUSY):
 		return fmt.Errorf("%w: a clone or a removal is at work there. Let it end, or give what it has left to `shoal rm`, and run the command again", err)
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: if that file has lost a write, write it again or accept it with `truncate -s +0`, and run the command again", err)
 	case errors.Is(err, syscall.EAGAIN):
 		return fmt.Errorf("%w: files or folders keep being moved, so some may have been missed. Run the command again", err)
 	case errors.Is(err, syscall.EROFS):

@@ -77,15 +77,16 @@ func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
 	return f.CheckKept(ctx, user, inode.Version)
 }
 
-// IsWrittenSince reports whether a file's bytes are known to have changed since a version, and since any salvage, which
-// raises every version too.
+// IsWrittenSince reports whether a file's bytes are known to have changed since a version. A salvage raises every version too,
+// which does not count.
 func (c *Client) IsWrittenSince(ctx context.Context, file fsop.FileVersion) bool {
 	now, _, err := c.Stat(ctx, file.Ino)
 	if err != nil || now.DataVersion <= file.Version {
 		return false
 	}
-	salvagedAt, err := c.salvagedAt(ctx, file.Ino.Shard())
-	return err == nil && now.DataVersion > salvagedAt
+	shard := file.Ino.Shard()
+	reply, err := call(ctx, c, fsop.CheckDrafts, shard, &fsop.DraftsRequest{Shard: shard, File: &file.Ino})
+	return err == nil && (now.DataVersion > reply.SalvagedAt || reply.LastWrite > file.Version)
 }
 
 // RuleNoReadAcrossUndo keeps a reader from mixing what it had before a salvage with older bytes.

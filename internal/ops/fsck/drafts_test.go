@@ -150,6 +150,9 @@ func (w *world) wantRefusedUntilWritten(draft ident.Ino) {
 	if _, err := w.c.Link(w.ctx, root, fsop.Link{Dir: ident.Root, Name: "frame", Ino: draft}); !errors.Is(err, syscall.EIO) {
 		w.Errorf("a link gives %v, though writes are lost", err)
 	}
+	if _, err := w.c.Fix(w.ctx, root, fsop.Fix{Ino: draft, Add: fsop.FixedContents}); !errors.Is(err, syscall.EIO) {
+		w.Fatalf("making it immutable gives %v, though writes are lost", err)
+	}
 	inode, _, err := w.c.Stat(w.ctx, draft)
 	w.must(err)
 	_, err = w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: draft, Size: &inode.Size})
@@ -170,6 +173,25 @@ func TestAClientForgetsItsWritesOnceTheyAreInTheBucket(t *testing.T) {
 			}
 			if time.Sleep(10 * time.Minute); w.c.Drafts() != 0 {
 				w.Errorf("an idle client remembers %d files; whether there was a salvage is %v", w.c.Drafts(), salvaged)
+			}
+		}
+	})
+}
+
+func TestOnlyAWriteCountsAsOneAcrossASalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 111, Shards: 1}, func(w *world) {
+		versions := map[bool]fsop.FileVersion{}
+		for _, rewritten := range []bool{false, true} {
+			inode, _, err := w.c.Stat(w.ctx, w.put(ident.Root, fmt.Sprint(rewritten), 100))
+			w.must(err)
+			versions[rewritten] = fsop.FileVersion{Ino: inode.Ino, Version: inode.DataVersion}
+		}
+		w.write(versions[true].Ino, 0, contents("again", 100))
+		w.must(w.Admin().Flush(w.ctx, nil))
+		loseJournals(w)
+		for rewritten, version := range versions {
+			if w.c.IsWrittenSince(w.ctx, version) != rewritten {
+				w.Errorf("whether the file was rewritten is %v, and the client says otherwise", rewritten)
 			}
 		}
 	})

@@ -24,6 +24,8 @@ type DraftsRequest struct {
 	// falls short, and no longer waits for the Client to close the others.
 	Doubted FileVersions `confine:"drop"`
 	Client  ident.Client
+	// File, unless nil, is the one whose LastWrite is wanted.
+	File *ident.Ino
 }
 
 // DraftsReply says that the bucket has every change from SalvagedAt through Stored.
@@ -31,4 +33,6 @@ type DraftsReply struct {
 	SalvagedAt, Stored ident.Pos
 	// Marked is a position, no earlier than SalvagedAt, by which the doubted files that fall short had their marks.
 	Marked ident.Pos
+	// LastWrite is the File's DataVersion as no salvage has raised it. An earlier release leaves it zero.
+	LastWrite ident.Pos
 }

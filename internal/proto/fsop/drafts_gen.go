@@ -3,6 +3,7 @@
 package fsop
 
 import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *DraftsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.SalvagedAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SalvagedAt")
@@ -29,6 +30,11 @@ func (z *DraftsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Marked.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Marked")
+		return
+	}
+	o, err = z.LastWrite.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastWrite")
 		return
 	}
 	return
@@ -67,6 +73,14 @@ func (z *DraftsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastWrite.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastWrite")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -81,15 +95,15 @@ func (z *DraftsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DraftsReply) Msgsize() (s int) {
-	s = 1 + z.SalvagedAt.Msgsize() + z.Stored.Msgsize() + z.Marked.Msgsize()
+	s = 1 + z.SalvagedAt.Msgsize() + z.Stored.Msgsize() + z.Marked.Msgsize() + z.LastWrite.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -104,6 +118,15 @@ func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Client")
 		return
+	}
+	if z.File == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.File.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
 	}
 	return
 }
@@ -141,6 +164,25 @@ func (z *DraftsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.File = nil
+		} else {
+			if z.File == nil {
+				z.File = new(ident.Ino)
+			}
+			bts, err = z.File.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "File")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,5 +198,10 @@ func (z *DraftsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DraftsRequest) Msgsize() (s int) {
 	s = 1 + z.Shard.Msgsize() + z.Doubted.Msgsize() + z.Client.Msgsize()
+	if z.File == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.File.Msgsize()
+	}
 	return
 }

@@ -22,6 +22,12 @@ func (v View) wasLeftOpen(node *inode, wrote ident.Pos) bool {
 	if node.Closer == 0 || node.DataVersion > v.SalvagedAt {
 		return false
 	}
-	stored, _, err := get[inode](v.Map, inodeKey(node.Ino)) // The node's own versions have been raised.
-	return err != nil || wrote < stored.DataVersion
+	kept, err := v.LastWrite(node.Ino)
+	return err != nil || wrote < kept
+}
+
+// LastWrite returns a file's DataVersion as no salvage has raised it, or zero if the file is gone.
+func (v View) LastWrite(file ident.Ino) (ident.Pos, error) {
+	stored, _, err := get[inode](v.Map, inodeKey(file))
+	return stored.DataVersion, err
 }

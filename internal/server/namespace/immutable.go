@@ -37,6 +37,8 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 		err = syscall.EPERM
 	case add&^node.Fixed&fsop.FixedContents != 0 && node.IsDir():
 		err = t.checkNoJobIn(node.Ino)
+	case add&^node.Fixed&fsop.FixedContents != 0 && t.hasLostWrites(&node, 0):
+		err = syscall.EIO
 	}
 	if err != nil {
 		return fsop.Attr{}, err
@@ -79,7 +81,7 @@ func (t *Txn) addFixity(node *inode, add fsop.Fixity) {
 // fixIfReadOnly follows each change that may leave a file closed and without write permission. checkStoresSaved must follow it.
 // A file that has lost a write is not finished.
 func (t *Txn) fixIfReadOnly(node *inode) {
-	if node.Fixed == fsop.WhenReadOnly && node.Type() == syscall.S_IFREG && node.Mode&0o222 == 0 && !node.Short {
+	if node.Fixed == fsop.WhenReadOnly && node.Type() == syscall.S_IFREG && node.Mode&0o222 == 0 && !t.hasLostWrites(node, 0) {
 		t.addFixity(node, fsop.FixedContents)
 	}
 }

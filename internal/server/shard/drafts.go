@@ -16,8 +16,11 @@ func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*f
 		}
 	}
 	reply := &fsop.DraftsReply{Stored: p.log.LastCheckpoint().TrimThrough}
-	return reply, p.commits.View(ctx, func(v commit.View) error {
+	return reply, p.commits.View(ctx, func(v commit.View) (err error) {
 		reply.SalvagedAt, reply.Marked = v.SalvagedAt, p.commits.Summary().LastChange
-		return nil
+		if req.File != nil {
+			reply.LastWrite, err = v.LastWrite(*req.File)
+		}
+		return err
 	})
 }
