@@ -277,3 +277,10 @@ func TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt(t *testing.T) {
 	t.Log("the write gave", err)
 	must(t, s.worker.holds("counter", "W"))
 }
+
+func TestAShellOverSMBAppendsThroughALink(t *testing.T) {
+	knownbug.Open(t, "H34", unix.ENOENT.Error())
+	s := newStudio(t)
+	must(t, errors.Join(s.worker.write("v3", "old"), os.Symlink("v3", s.worker.path("latest"))))
+	s.smb.open(t, "latest", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+}
