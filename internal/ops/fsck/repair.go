@@ -65,7 +65,7 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 		if afresh, err = r.round(ctx); err != nil {
 			return r.done, err
 		} else if !afresh && len(doubtful) == 0 {
-			err = errors.Join(r.tagStrays(ctx), r.relist(ctx), r.finish(ctx, began))
+			err = errors.Join(r.tagStrays(ctx), r.relist(ctx), r.mendMarks(ctx), r.finish(ctx, began))
 			return r.done, err
 		}
 	}
@@ -82,6 +82,7 @@ type repairer struct {
 	*checker     // of this round
 	lostAndFound *audit.Name
 	done         []Problem
+	reconciled   []ident.Ino
 }
 
 // round reports whether it found anything to repair.
@@ -95,7 +96,7 @@ func (r *repairer) round(ctx context.Context) (tried bool, _ error) {
 		if err := r.reconcile(ctx, &seen.Sighting, names); err != nil {
 			return true, err
 		}
-		tried = true
+		tried, r.reconciled = true, append(r.reconciled, ino)
 	}
 	// Parents can be trusted to show a loop only once they agree with the names.
 	if tried {

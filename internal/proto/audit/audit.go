@@ -13,7 +13,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple ShardRequest ShardReport Counts Name Claim Finding NamesRequest NamesReply JournalReport Record
-//msgp:vartuple Page RepairRequest InodeRepair RepairReply Sighting Salvage Untagged
+//msgp:vartuple Page RepairRequest InodeRepair MarkRepair RepairReply Sighting Salvage Untagged
 //msgp:vartuple Publication PublicationsRequest PublicationsReply Shortfall
 //msgp:limit arrays:4194304
 
@@ -130,6 +130,8 @@ type Claim struct {
 	// Project is set only in a ShardReport. Queued means that the directory's entries have yet to be put into it.
 	Project ident.Project
 	Queued  bool
+	// These two are set only there as well. Publishes is fsop.WhenReadOnly, and Linked says that a file has several names.
+	Publishes, Linked bool
 }
 
 // Sighting is an inode at one moment. Every change to its names changes Named, and no other change does.
@@ -181,12 +183,17 @@ type RepairRequest struct {
 	GiveBack *Publication
 	// Hold makes changes of an inode's names wait for HoldTerm, and Release ends that.
 	Hold, Release ident.Ino
+	// Mark needs level.OutsideNames.
+	Mark *MarkRepair
 }
 
 // Shard returns the shard that the repair is for.
 func (r *RepairRequest) Shard() ident.Shard {
 	if r.GiveBack != nil {
 		return r.GiveBack.Dir.Shard()
+	}
+	if r.Mark != nil {
+		return r.Mark.Ino.Shard()
 	}
 	if name := cmp.Or(r.Add, r.Drop); name != nil {
 		return name.Dir.Shard()
@@ -200,6 +207,15 @@ type InodeRepair struct {
 	Seen   ident.Pos
 	Names  uint32
 	Parent ident.Ino
+}
+
+// MarkRepair gives an inode fsop.WhenReadOnly if some of its names are in folders that have that, and otherwise takes it from a file.
+type MarkRepair struct {
+	Ino ident.Ino
+	// Seen is its Named from before the names were found, and Fixed its fixity then.
+	Seen          ident.Pos
+	Fixed         uint8
+	Names, Inside uint32
 }
 
 // RepairReply says whether nothing was done, because what the repair concerns has changed.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -34,6 +34,8 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Queued)
+	o = msgp.AppendBool(o, z.Publishes)
+	o = msgp.AppendBool(o, z.Linked)
 	return
 }
 
@@ -86,6 +88,22 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Publishes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Publishes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Linked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Linked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -100,7 +118,7 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Claim) Msgsize() (s int) {
-	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + z.Parent.Msgsize() + z.Project.Msgsize() + msgp.BoolSize
+	s = 1 + z.Entry.Msgsize() + msgp.Int64Size + z.Parent.Msgsize() + z.Project.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -496,6 +514,94 @@ func (z *JournalReport) Msgsize() (s int) {
 	for za0001 := range z.Damaged {
 		s += 1 + z.Damaged[za0001].Node.Msgsize() + z.Damaged[za0001].Shard.Msgsize() + z.Damaged[za0001].Pos.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MarkRepair) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Ino.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ino")
+		return
+	}
+	o, err = z.Seen.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seen")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Fixed)
+	o = msgp.AppendUint32(o, z.Names)
+	o = msgp.AppendUint32(o, z.Inside)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MarkRepair) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ino.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ino")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seen.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fixed, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fixed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Names, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Inside, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MarkRepair) Msgsize() (s int) {
+	s = 1 + z.Ino.Msgsize() + z.Seen.Msgsize() + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -1302,8 +1408,8 @@ func (z RepairReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Add == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1365,6 +1471,15 @@ func (z *RepairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Release")
 		return
+	}
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
 	}
 	return
 }
@@ -1538,6 +1653,25 @@ func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mark = nil
+		} else {
+			if z.Mark == nil {
+				z.Mark = new(MarkRepair)
+			}
+			bts, err = z.Mark.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1574,6 +1708,11 @@ func (z *RepairRequest) Msgsize() (s int) {
 		s += z.GiveBack.Msgsize()
 	}
 	s += z.Hold.Msgsize() + z.Release.Msgsize()
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mark.Msgsize()
+	}
 	return
 }
 

@@ -284,6 +284,7 @@ func (a *Auditor) inode(key string, node inode) {
 		}
 	}
 	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent, Project: node.Project}
+	claim.Publishes, claim.Linked = node.Fixed&fsop.WhenReadOnly != 0, !node.IsDir() && node.Nlink > 1
 	if !node.IsDir() {
 		a.report.Files++
 	} else if a.report.Directories++; node.Nlink != 0 && node.Nlink != 2+dir.subdirs {

@@ -18,6 +18,8 @@ func (t *Txn) Repair(r *audit.RepairRequest) error {
 	switch {
 	case r.Inode != nil:
 		return t.repairInode(r.Inode)
+	case r.Mark != nil:
+		return t.repairMark(r.Mark)
 	case r.Hold != 0:
 		return t.holdNames(r.Hold, t.now)
 	case r.Release != 0:
@@ -74,6 +76,32 @@ func (t *Txn) repairInode(r *audit.InodeRepair) error {
 	}
 	t.touch(&node)
 	t.putInode(&node)
+	return nil
+}
+
+// repairMark freezes nothing. The file's next chmod does.
+func (t *Txn) repairMark(r *audit.MarkRepair) error {
+	node, err := t.inode(fsop.AttrKey(r.Ino))
+	switch {
+	case err != nil || node.IsImmutable() || !level.OutsideNames.Open(t.Level()):
+		return err
+	case node.Named != r.Seen || node.Fixed != r.Fixed || NamesDue(&node.Attr) != int64(r.Names):
+		return ErrRaced
+	}
+	outside := uint32(0)
+	if r.Inside > 0 {
+		node.Fixed, outside = node.Fixed|fsop.WhenReadOnly, r.Names-r.Inside
+	} else if !node.IsDir() {
+		node.Fixed &^= fsop.WhenReadOnly
+	}
+	if node.Fixed == r.Fixed && node.Outside == outside {
+		return nil
+	}
+	node.Outside, node.Listed, node.ListsInside = outside, nil, false
+	t.touch(&node)
+	if t.putInode(&node); node.IsDir() {
+		t.outdate(fsop.AccessKey(node.Ino))
+	}
 	return nil
 }
 
