@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -84,6 +85,13 @@ func call[Req, Resp any](ctx context.Context, c *Client, method wire.Method[Req,
 		return err
 	})
 	return reply, err
+}
+
+// untilAdmitted repeats a message that no caller waits for while the nodes shut this client out, since an eviction can be undone.
+func (c *Client) untilAdmitted(send func() error) {
+	for errors.Is(send(), syscall.EACCES) && clock.Sleep(c.life, keepLocksEvery) == nil {
+		continue
+	}
 }
 
 // callLeased makes a request whose reply has a grant.

@@ -83,10 +83,14 @@ func (c *Client) tellOfClose(ino ident.Ino) {
 			return
 		}
 		req := &fsop.DraftsRequest{Shard: ino.Shard(), Doubted: fsop.FileVersions{last}, Client: c.id}
-		if reply, err := call(c.life, c, fsop.CheckDrafts, req.Shard, req); err == nil {
-			c.drafts.wrote(last)
-			c.drafts.told(req, reply)
-		}
+		c.untilAdmitted(func() error {
+			reply, err := call(c.life, c, fsop.CheckDrafts, req.Shard, req)
+			if err == nil {
+				c.drafts.wrote(last)
+				c.drafts.told(req, reply)
+			}
+			return err
+		})
 	})
 }
 

@@ -3,6 +3,8 @@ package fsclient
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -91,10 +93,33 @@ func (f *File) paySoon() <-chan struct{} {
 		defer close(tried)
 		if l, leave, err := c.locks.enter(c.life, f.ino); err == nil {
 			defer leave()
-			_ = c.catchUp(c.life, f.ino, l) // the next request tries again
+			_ = c.catchUp(c.life, f.ino, l) // the next request or round tries again
 		}
 	})
 	return tried
+}
+
+// retryUnlocks takes up what the nodes have refused while they shut this client out: debts, and the locks of closed files.
+func (c *Client) retryUnlocks() {
+	var closed, owing []*File
+	c.locks.mu.Lock()
+	for _, ino := range slices.Sorted(maps.Keys(c.locks.byInode)) {
+		l := c.locks.byInode[ino]
+		switch i := slices.IndexFunc(l.held, func(r heldRange) bool { return r.via.closed.Load() }); {
+		case l.users > 0:
+		case i >= 0:
+			closed = append(closed, l.held[i].via)
+		case len(l.debts) > 0:
+			owing = append(owing, l.debts[0].via)
+		}
+	}
+	c.locks.mu.Unlock()
+	for _, f := range closed {
+		c.spawn(f.releaseLocks)
+	}
+	for _, f := range owing {
+		f.paySoon()
+	}
 }
 
 // pay needs the turn.
@@ -105,7 +130,7 @@ func (c *Client) pay(ctx context.Context, l *inodeLocks) error {
 		d := l.debts[0]
 		c.locks.mu.Unlock()
 		err := d.via.setLock(ctx, l, fsop.SetLock{Lock: d.lock()})
-		if c.locks.mu.Lock(); errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.ENOTCONN) {
+		if c.locks.mu.Lock(); errors.Is(err, syscall.EINTR) || errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.EACCES) {
 			return err
 		}
 		if err != nil && d.Type != fsop.Unlocked { // a rival came in while the lock was weaker than its holder thinks

@@ -143,6 +143,7 @@ func (c *Client) keep() {
 		if !level.Contacts.Open(c.Level()) { // Each node must then tell for itself when this client falls silent.
 			c.followAll()
 		}
+		c.retryUnlocks()
 		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
 		c.keepMaking()
 		if round%int(keepOpenEvery/keepLocksEvery) == 0 {

@@ -495,7 +495,7 @@ func (f *File) releaseLocks() {
 	c.locks.mu.Unlock()
 	for _, r := range held {
 		if r.via == f {
-			_ = f.setLock(c.life, l, fsop.SetLock{Lock: fsop.Lock{Owner: r.owner, Flock: r.flock, First: r.first, Last: r.last}}) // nobody is left to tell
+			_ = f.setLock(c.life, l, fsop.SetLock{Lock: fsop.Lock{Owner: r.owner, Flock: r.flock, First: r.first, Last: r.last}}) // retryUnlocks makes up for a failure
 		}
 	}
 }

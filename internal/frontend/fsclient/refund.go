@@ -61,7 +61,10 @@ func (c *Client) refund(ino ident.Ino) {
 	c.refunds.underWay.Store(answered, nil)
 	c.spawn(func() {
 		if offered, _ := c.Offers(c.life, level.Projects); offered {
-			_, _ = c.Fix(c.life, fsop.User{}, fsop.Fix{Ino: ino, Released: true})
+			c.untilAdmitted(func() error {
+				_, err := c.Fix(c.life, fsop.User{}, fsop.Fix{Ino: ino, Released: true})
+				return err
+			})
 		}
 		c.refunds.made.Add(1)
 		c.refunds.underWay.Delete(answered)

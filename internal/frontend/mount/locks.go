@@ -101,7 +101,7 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	} else if err == nil {
 		err = h.TryLock(r.Context(), unlock)
 	}
-	if errors.Is(err, unix.EINTR) { // another process may keep the handle open
+	if errors.Is(err, unix.EINTR) || errors.Is(err, unix.EACCES) { // another process may keep the handle open
 		h.UnlockLater(unlock)
 	}
 	n.mu.Lock()
