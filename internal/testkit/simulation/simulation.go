@@ -25,7 +25,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
 	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 	"golang.org/x/sync/errgroup"
@@ -254,9 +257,19 @@ func (r *run) flush() error {
 
 // settle waits until just the wanted nodes run, and the cluster is healthy and balanced.
 func (r *run) settle() error {
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
-	defer cancel()
-	if _, err := r.Await(ctx, r.operator.satisfied); err != nil {
+	await := func(limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(r.ctx, limit)
+		defer cancel()
+		_, err := r.Await(ctx, r.operator.satisfied)
+		return err
+	}
+	err := await(timeout)
+	if err != nil {
+		if exclusion := r.longestExclusion(); exclusion > timeout {
+			err = await(exclusion - timeout + stormGrace)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("the cluster has not recovered: %w", err)
 	}
 	r.operator.noteSettled()
@@ -291,4 +304,24 @@ func newTrace(to io.Writer) *slog.Logger {
 			return a
 		},
 	}))
+}
+
+// longestExclusion is the longest time for which a node is kept out after its relapses. It is zero unless all else is well.
+func (r *run) longestExclusion() (longest time.Duration) {
+	ctx, cancel := context.WithTimeout(r.ctx, stormGrace)
+	defer cancel()
+	status, err := r.Admin().Status(ctx)
+	if err != nil || !status.Healthy || !status.Balanced {
+		return 0
+	}
+	c, err := admin.Config(ctx, r.Bucket)
+	if err != nil {
+		return 0
+	}
+	for _, n := range c.Nodes {
+		if n.Fault != config.Sound {
+			longest = max(longest, planner.Exclusion(n.Strikes))
+		}
+	}
+	return longest
 }
