@@ -9,7 +9,8 @@ import (
 )
 
 // A write of up to MaxIO bytes that the kernel splits is made whole at its first request, from the caller's memory. Its
-// later requests are only answered. So no kill, cut or crash can come between its pieces.
+// later requests are only answered. So no kill, cut or crash can come between its pieces. A record can outlive its call, so a request
+// counts as a piece only while its thread is seen in that call.
 
 // aheadRecord describes those requests.
 type aheadRecord struct {
@@ -17,6 +18,18 @@ type aheadRecord struct {
 	From, To uint64
 	Length   uint64 // of the whole call
 	Caller   thread.ID
+	// Last is the request of the last piece, once that has come. It counts only if NotTo is ^To, since 0.4.0 sets neither.
+	Last, NotTo uint64
+}
+
+func (a *aheadRecord) isSpent() bool { return a.NotTo == ^a.To }
+
+// isLaterThan orders the records of two calls. A crash leaves both if it comes before the first is deleted.
+func (a *aheadRecord) isLaterThan(b *aheadRecord) bool {
+	if b.isSpent() {
+		return !a.isSpent() || a.Last > b.Last
+	}
+	return !a.isSpent() && a.From > b.From
 }
 
 type writtenAhead struct {
@@ -34,6 +47,9 @@ func (fs *fileSystem) setAhead(n *node, ahead *aheadRecord) {
 	}
 }
 
+// afterLastPiece lets a test crash between that reply and the end of its record.
+var afterLastPiece = func() {}
+
 // answerAhead answers a request whose bytes have been written, and reports whether it was one.
 func (fs *fileSystem) answerAhead(r *request, n *node, in *fuse.WriteIn) bool {
 	n.mu.Lock()
@@ -41,19 +57,37 @@ func (fs *fileSystem) answerAhead(r *request, n *node, in *fuse.WriteIn) bool {
 	if n.mu.Unlock(); ahead == nil || ahead.Caller != r.Thread() || in.Offset < ahead.From || end > ahead.To {
 		return false
 	}
+	if ahead.isSpent() && ahead.Last != r.Unique {
+		return false
+	}
 	done := fs.actFor(r)
-	seen := transfersOf(r)
-	if done(); len(seen) == 1 && seen[0].Length() != ahead.Length { // that call was cut short, and this is another
+	isPiece := ahead.isSpent() || waitsInWriteOf(r, ahead.Length)
+	if done(); !isPiece {
 		return false
 	}
 	n.mu.Lock()
 	if end == ahead.To && n.ahead == ahead {
 		n.ahead = nil
+		ahead.record.Update(func(a *aheadRecord) { a.Last = r.Unique })
+		ahead.record.Update(func(a *aheadRecord) { a.NotTo = ^a.To })
 		defer ahead.record.Delete() // a successor needs it until the reply
+		defer afterLastPiece()
 	}
 	n.mu.Unlock()
 	r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: in.Size}))
 	return true
+}
+
+// waitsInWriteOf reports whether a request's thread is seen in a synchronous write of some length. It needs actFor.
+func waitsInWriteOf(r *request, length uint64) bool {
+	const looks = 50 // One can take a thread that is slow to fall asleep for one that has gone on.
+	for range looks {
+		if call, err := r.Thread().Call(r.Context()); err == nil {
+			seen := r.Thread().Transfers(call)
+			return len(seen) == 1 && seen[0].Writes && !seen[0].Async && seen[0].Length() == length
+		}
+	}
+	return false
 }
 
 func (fs *fileSystem) restoreAhead() {
@@ -64,7 +98,7 @@ func (fs *fileSystem) restoreAhead() {
 			continue
 		}
 		n.mu.Lock()
-		if n.ahead != nil && n.ahead.From > saved.From { // a crash came just after the last reply of one call, and the start of the next
+		if n.ahead != nil && n.ahead.isLaterThan(&saved) {
 			record.Delete()
 		} else {
 			fs.setAhead(n, nil)

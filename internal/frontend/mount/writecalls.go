@@ -183,6 +183,10 @@ func (w *writeRequest) wholeOf(t *thread.Transfer, appends bool) []byte {
 	if t.Async || t.Length() > fusedev.MaxIO || !w.Thread().MayGrowFilesTo(w.in.Offset+t.Length()) {
 		return nil
 	}
+	// An asynchronous request can have the same bytes as the start of its thread's call.
+	if t.PagesIn(w.length()) < leastPiece || (appends || w.mayBeLinked()) && isFollowed(w.request) {
+		return nil
+	}
 	whole := w.Space(uint32(t.Length()))
 	if start, ok := w.offsetOf(t); !ok || !appends && start != w.in.Offset || !t.Load(whole) || string(whole[:len(w.data)]) != string(w.data) {
 		return nil
@@ -192,12 +196,3 @@ func (w *writeRequest) wholeOf(t *thread.Transfer, appends bool) []byte {
 
 // isFollowed lets a test make that look late.
 var isFollowed = (*request).IsFollowed
-
-// transfersOf returns the reads and writes of the call in which a request's thread sleeps. It needs actFor.
-func transfersOf(r *request) []thread.Transfer {
-	call, err := r.Thread().Call(r.Context())
-	if err != nil {
-		return nil
-	}
-	return r.Thread().Transfers(call)
-}

@@ -84,7 +84,7 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	}
 	var ahead *aheadRecord
 	if w.whole != nil {
-		ahead = &aheadRecord{n.id, in.Offset + uint64(len(data)), in.Offset + w.left, w.left, r.Thread()}
+		ahead = &aheadRecord{Node: n.id, From: in.Offset + uint64(len(data)), To: in.Offset + w.left, Length: w.left, Caller: r.Thread()}
 		data, w.split = w.whole, false
 	}
 	var call *wholeCall

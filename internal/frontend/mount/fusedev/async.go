@@ -218,7 +218,7 @@ func (w *newestWrites) note(caller thread.ID, unique uint64) uint64 {
 func (r *Request) IsFollowed() bool {
 	const mostLooks = 200 // at the queue, which other callers may keep full
 	followed := func() bool { return r.conn.newest.note(r.Thread(), r.Unique) > r.Unique }
-	for looks := 0; !followed() && r.ctx.Err() == nil; time.Sleep(lookAgainAfter) {
+	for looks, deep := 0, 0; !followed() && r.ctx.Err() == nil; time.Sleep(lookAgainAfter) {
 		// A thread that has yet to send its write is running, or is deep asleep on the inode's lock. So is one that waits for
 		// this and has had a signal, but then the kernel says so, if perhaps to a predecessor.
 		if r.wasInterrupted() {
@@ -229,6 +229,8 @@ func (r *Request) IsFollowed() bool {
 			}
 		} else if _, err := r.Thread().Call(r.ctx); err != nil {
 			return true // it has left its call
+		} else if deep++; deep > mostLooks && !r.wasInterrupted() {
+			return true // It has yet to send its write, or its call is over and it makes a linked one of io_uring.
 		}
 	}
 	_ = r.conn.awaitArrivals(r.ctx) // the write then fails too

@@ -33,6 +33,17 @@ func (t *Transfer) Length() (total uint64) {
 	return total
 }
 
+// PagesIn returns how many pages, or parts of pages, the first bytes take up. That is what fills a request.
+func (t *Transfer) PagesIn(length uint64) (pages uint64) {
+	size := uint64(unix.Getpagesize())
+	for _, b := range t.Buffers {
+		if part := min(b.To-b.From, length); part > 0 {
+			pages, length = pages+(b.From%size+part+size-1)/size, length-part
+		}
+	}
+	return pages
+}
+
 // In returns the offset that the transfer was given, and whether its descriptor is known to be of an inode of a device.
 func (t *Transfer) In(device, ino uint64) (offset uint64, ok bool) {
 	var stat unix.Statx_t
