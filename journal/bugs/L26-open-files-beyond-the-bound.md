@@ -18,10 +18,11 @@ That costs about 24 bytes of memory for each open file. A dead worker can keep a
 A handoff passes on up to 16,384 entries of the lists, those of the silent clients first. By reasoning, that adds at most 450 KiB to its pause. An older node skips the field.
 At first it passed on only those. A tester, a model, then cut a worker off within seconds of a planned restart, and 129 of its 256 open files gave ESTALE. A client tells the new owner only within 20 s, and is missed only after 45 s. So the new owner now gets every list, and keeps it for two minutes even if it hears the client.
 The tester's case keeps all 256 files, with the cut before the handoff and with the cut after it.
+The same tester lost about 150 of 18,000 open files, which did not fit. A list that does not fit now becomes one entry, by which all that its client has used counts as open. If that client dies before it has told the new owner, those files stay for a day, even past the bound.
 
 ## What is left
 
-A client names a file only once that has been open for 20 to 40 s, and a takeover loses the lists. A handoff can leave out what lies past its 16,384 entries. An open from its cache sends nothing, so until then it looks just like a dead worker with no open file. For any other file the bound holds.
+A client names a file only once that has been open for 20 to 40 s, and a takeover loses the lists. An open from its cache sends nothing, so until then it looks just like a dead worker with no open file. For any other file the bound holds.
 Lifting it would let one dead worker keep all that it has ever looked at, which can be terabytes.
 
 ## Tests

@@ -78,7 +78,7 @@ func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
 }
 
 // IsWrittenSince reports whether a file's bytes are known to have changed since a version. A salvage raises every version too,
-// which does not count.
+// which does not count, though an earlier release may have stored that.
 func (c *Client) IsWrittenSince(ctx context.Context, file fsop.FileVersion) bool {
 	now, _, err := c.Stat(ctx, file.Ino)
 	if err != nil || now.DataVersion <= file.Version {
@@ -86,7 +86,7 @@ func (c *Client) IsWrittenSince(ctx context.Context, file fsop.FileVersion) bool
 	}
 	shard := file.Ino.Shard()
 	reply, err := call(ctx, c, fsop.CheckDrafts, shard, &fsop.DraftsRequest{Shard: shard, File: &file.Ino})
-	return err == nil && (now.DataVersion > reply.SalvagedAt || reply.LastWrite > file.Version)
+	return err == nil && (now.DataVersion > reply.SalvagedAt || reply.LastWrite > file.Version && reply.LastWrite != reply.SalvagedAt)
 }
 
 // RuleNoReadAcrossUndo keeps a reader from mixing what it had before a salvage with older bytes.

@@ -190,6 +190,8 @@ func TestOnlyAWriteCountsAsOneAcrossASalvage(t *testing.T) {
 		w.must(w.Admin().Flush(w.ctx, nil))
 		loseJournals(w)
 		for rewritten, version := range versions {
+			_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: ident.Root, Name: fmt.Sprint("link", rewritten), Ino: version.Ino})
+			w.must(err)
 			if w.c.IsWrittenSince(w.ctx, version) != rewritten {
 				w.Errorf("whether the file was rewritten is %v, and the client says otherwise", rewritten)
 			}

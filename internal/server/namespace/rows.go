@@ -25,5 +25,13 @@ func (t *Txn) writeRow(key rowKey, row msgp.Marshaler) {
 	}
 }
 
-func (t *Txn) putRow(key rowKey, row msgp.Marshaler) { t.writeRow(key, row) }
-func (t *Txn) deleteRow(key rowKey)                  { t.writeRow(key, nil) }
+// putRow stores no DataVersion that a salvage has only raised, since that would pass for a write.
+func (t *Txn) putRow(key rowKey, row msgp.Marshaler) {
+	if node, is := row.(*inode); is && node.unraised != 0 && node.DataVersion == t.SalvagedAt {
+		kept := *node
+		kept.DataVersion, row = node.unraised, &kept
+	}
+	t.writeRow(key, row)
+}
+
+func (t *Txn) deleteRow(key rowKey) { t.writeRow(key, nil) }

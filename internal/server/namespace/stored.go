@@ -90,6 +90,9 @@ type inode struct {
 	ClonedShort ident.Pos
 	// Closer is the client that has last changed a file's bytes, from when it has promised to tell of its close until it does.
 	Closer ident.Client
+
+	// unraised is the DataVersion in the row from which a View has read the inode, or zero. It is not stored.
+	unraised ident.Pos `msg:"-"`
 }
 
 // stake has a file's names in one project, as far as the adoption has come. It stays once it is empty.

@@ -127,6 +127,7 @@ func (v View) inode(aspect fsop.Key) (inode, error) {
 	if v.BarsACLs && node.ACL != "" {
 		err = syscall.EACCES
 	}
+	node.unraised = node.DataVersion
 	node.Version, node.DataVersion = max(node.Version, v.SalvagedAt), max(node.DataVersion, v.SalvagedAt)
 	if node.IsImmutable() {
 		node.ImmutableAt = max(node.ImmutableAt, v.SalvagedAt)

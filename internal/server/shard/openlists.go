@@ -17,6 +17,9 @@ const listLasts = fsop.KeepOpenFor / 2
 // mostNamedFiles is all that a transferReply can hold.
 const mostNamedFiles = 16384
 
+// anyFile stands for a list that did not fit there. All that its client has used then counts as open.
+const anyFile ident.Ino = 0
+
 // openLists has the files that each client has lately named as open, and the last ones of a silent client. The owner's mu guards it.
 type openLists map[ident.Client][]openList
 
@@ -55,16 +58,19 @@ func (l openLists) export(now clock.Instant, missed func(ident.Client) time.Dura
 			heard = append(heard, client)
 		}
 	}
-	for _, client := range append(away, heard...) {
-		has := map[ident.Ino]bool{}
+	clients := append(away, heard...)
+	clients = clients[:min(len(clients), mostNamedFiles)]
+	for i, client := range clients {
+		before, room, has := len(named), mostNamedFiles-len(clients[i+1:]), map[ident.Ino]bool{}
 		for _, list := range slices.Backward(l[client]) {
-			for _, file := range list.files {
-				if len(named) == mostNamedFiles {
-					return named
-				} else if !has[file] {
+			for j := 0; j < len(list.files) && len(named) <= room; j++ {
+				if file := list.files[j]; !has[file] {
 					named, has[file] = append(named, namedFile{client, file, now.Sub(list.at)}), true
 				}
 			}
+		}
+		if len(named) > room {
+			named = append(named[:before], namedFile{client, anyFile, named[before].Age})
 		}
 	}
 	return named
@@ -91,6 +97,6 @@ func isOutdated(age time.Duration, client ident.Client, grantor *lease.Grantor) 
 func (l openLists) HasNamed(client ident.Client, file ident.Ino) bool {
 	return slices.ContainsFunc(l[client], func(list openList) bool {
 		_, has := slices.BinarySearch(list.files, file)
-		return has
+		return has || len(list.files) > 0 && list.files[0] == anyFile
 	})
 }

@@ -23,7 +23,10 @@ func TestAHandoffPassesOnEveryClientsOpenFilesAndTheMissedOnesFirst(t *testing.T
 	if next.inherit(named, now); !next.HasNamed(heard, 7) || !next.HasNamed(away, 8) {
 		t.Errorf("the next owner knows the heard client's file: %v, and the missed one's: %v", next.HasNamed(heard, 7), next.HasNamed(away, 8))
 	}
-	if len(named) != mostNamedFiles || len(next[heard]) != 1 {
+	if !next.HasNamed(crowd, many[len(many)-1]) || next.HasNamed(heard, 8) || next.HasNamed(away, 7) {
+		t.Errorf("the next owner has the lists %v", next)
+	}
+	if len(named) > mostNamedFiles || len(next[heard]) != 1 {
 		t.Errorf("%d files were passed on, and %d lists of the heard client", len(named), len(next[heard]))
 	}
 }
