@@ -25,6 +25,8 @@ type oddities struct {
 	foldsCase, hasNFS4ACLs, refusesUnlinks, stampsOnClose bool
 	keepsAttrsFor                                         time.Duration
 	beforeRead                                            func()
+	// soleTime, if set, is shown for both times of each file, as by a file system that keeps only the one that programs can set.
+	soleTime *time.Time
 }
 
 type oddNode struct {
@@ -50,6 +52,7 @@ func (n *oddNode) spell(name string) string {
 func (n *oddNode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fusefs.Inode, syscall.Errno) {
 	spelt := n.spell(name)
 	if spelt == name {
+		defer n.showTimes(&out.Attr)
 		return n.LoopbackNode.Lookup(ctx, name, out)
 	}
 	var stat syscall.Stat_t
@@ -61,6 +64,13 @@ func (n *oddNode) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (
 	root.RootNode = &fusefs.LoopbackNode{RootData: root}
 	return n.NewInode(ctx, root.RootNode, fusefs.StableAttr{Mode: stat.Mode, Ino: stat.Ino, Gen: 2}), 0
 }
+
+func (n *oddNode) Getattr(ctx context.Context, file fusefs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	defer n.showTimes(&out.Attr)
+	return n.LoopbackNode.Getattr(ctx, file, out)
+}
+
+func (n *oddNode) showTimes(attr *fuse.Attr) { attr.SetTimes(nil, n.soleTime, n.soleTime) }
 
 func (n *oddNode) Rename(ctx context.Context, name string, to fusefs.InodeEmbedder, as string, flags uint32) syscall.Errno {
 	return n.LoopbackNode.Rename(ctx, name, to, n.spell(as), flags)
@@ -139,6 +149,18 @@ func TestATargetThatIgnoresCaseLosesNothing(t *testing.T) {
 	s.copyBetween("old", drive, transfer.Options{Delete: true})
 	if found := s.differences(); found != "" {
 		t.Errorf("the trees differ:\n%s", found)
+	}
+}
+
+func TestARewriteIsNoticedInASourceThatKeepsNoChangeTime(t *testing.T) {
+	s := localStudio(t)
+	drive := s.mountOddly("old", oddities{soleTime: new(time.Now().Add(-time.Hour))})
+	for _, text := range []string{"one", "two"} {
+		s.sh("printf " + text + " > skin")
+		s.copyBetween(drive, "out", plain)
+	}
+	if got := s.sh("cat ../out/skin"); got != "two" { // An earlier read would wipe the copy's mark out.
+		t.Errorf("the copy still has %q", got)
 	}
 }
 

@@ -322,6 +322,10 @@ func (l *local) settle(fd int, file *node, age time.Duration) bool {
 	switch kind.(uint32) {
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC: // Their pages are never clean.
 		return false
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
+		if file.Ctime == file.Mtime { // FAT, Samba and sshfs show the time that programs can put back for both.
+			return false
+		}
 	case unix.OVERLAYFS_SUPER_MAGIC: // Its pages are another file's, which only this call reaches.
 		return uninterrupted(func() error { return unix.Fdatasync(fd) }) == nil
 	}
