@@ -50,6 +50,7 @@ After its fix, seed 704430 passed 72 runs in a row. At least two runs just befor
 
 Another reviewer, a model, replaced the judge's excuse for a lost mark with evidence. The file must have lost an acknowledged write, its writer must have heard the owner's answer since the last flush, and a link to it must now succeed. The time is then held to that answer's.
 The excuse had also gone by a flush that the judge itself makes after the salvage. With that mistake, seed 4060001 failed in 2 of 17 runs. Without it, that seed and 1060115 each passed 30 times.
+With the second time forced back to the first start on shards with short files, the new judge failed 9 of 60 seeds and the old one 8, and neither passed a time that was too early. So that trial showed no gap in the old judge.
 
 Seed 800310 ran out of the two minutes that its cold audit has, in 5 of 6 runs. Nothing hung: the files took 36 s, the search of the audit log 58 s, and the three snapshots 35 s.
 The search lists 780 objects twice, in pages of three at 100 ms each. Its second listing is new, and finds the moves that happen during a search. Listing only the latest keys would not help here, since clocks may differ by longer than the run.

@@ -23,4 +23,4 @@ No shard moves for that, since a full link drops packets too.
 **Tests.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`, `admin.TestOnlyTheNodeWhosePacketsAreSentTwiceIsNamed` and `wire.TestEachPacketIsCountedOnce`.
 The marked test, `TestANodeWhoseLinkLosesSomePacketsIsNamed`, was wrong: its delays came on a beat that no probe ever met. With the same delays in a shuffled order the planner relieves the node, also without this fix.
 A reviewer, a model, found that no test then led from a socket to the status, or saw a repeat counted. `simulation.TestANodeWhoseLostPacketsDelayNothingIsNamed` and `wire.TestAPacketThatIsSentAgainIsCounted` now do.
-The first fails without the diagnosis, and without the node's part. The second fails if the kernel's count is ignored. The first writes some files, since by the code the quick probes of an idle node send under the 100 packets that a verdict takes.
+The first fails without the diagnosis, and without the node's part. The second fails if the kernel's count is ignored.

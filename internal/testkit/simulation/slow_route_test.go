@@ -70,11 +70,7 @@ func TestANodeWhoseLostPacketsDelayNothingIsNamed(t *testing.T) {
 			}
 			w.Net.SetLinkLoss(string(from), "n1", 10)
 		}
-		writer := w.client("writer")
-		for i := range 40 {
-			w.newFile(writer, w.create(writer, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "f", 100<<10)
-		}
-		time.Sleep(5 * time.Second)
+		time.Sleep(20 * time.Second)
 		w.wantProblem("node n1", "sent twice")
 		w.wantNoneBlamed()
 	})
