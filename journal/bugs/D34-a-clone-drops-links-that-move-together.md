@@ -7,6 +7,7 @@
 **Cause.** The fix of [D31](D31-a-clone-splits-a-hard-link.md) knew of a file's links only once the walk had copied one.
 
 **Fix.** The catch-up goes by the file's own count of links. At the end, such an earlier copy gives way to a link if its name has stayed.
+At first that put later bytes into a folder that had since been closed or moved, as a tester showed. The folders above the name are now checked again (`TestAGainedLinkBringsNoLaterBytesIntoAFolderThatWasClosedOrMoved`). If one has moved, the earlier copy stays apart.
 
 **Cost.** From the code: one pass over the names in the runner's memory, and a listing of each folder that has such a copy.
 

@@ -7,6 +7,8 @@
 **Cause.** A file takes the mark from its folder as it moves. The salvage kept one half of the move, and the repair mended only the names.
 
 **Fix.** From level 5, a repair ends by comparing such a file with the folders of all its names (`fsck/marks.go`). It changes the mark only if the file has not moved meanwhile, and freezes nothing itself.
+A tester then found that the repair of a sound tree took the mark from a file that had been given it by name, and that a folder kept a wrong one. A mark now changes only while a salvage awaits its repair, and only if the inode names other folders than it is in.
+A folder that was half moved out of a folder for publishing looks just like one that was half moved in. Both lose the mark, since a wrong one freezes files for good. The repair says so.
 
 **Cost.** From the code: one more reading of all entries, if the tree has a folder for publishing and a file in doubt.
 

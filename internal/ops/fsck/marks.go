@@ -3,6 +3,7 @@ package fsck
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -17,7 +18,7 @@ import (
 
 // doubtfulMarks returns those inodes, unless they plainly fit their folders.
 func (r *repairer) doubtfulMarks() []ident.Ino {
-	inos, anyPublishes := slices.Clone(r.reconciled), false
+	inos, anyPublishes := slices.Collect(maps.Keys(r.reconciled)), false
 	for ino, claim := range r.tree.claims {
 		anyPublishes = anyPublishes || claim.Publishes
 		inside := slices.ContainsFunc(r.tree.names[ino], func(name audit.Name) bool { return r.tree.claims[name.Dir].Publishes })
@@ -66,11 +67,15 @@ func (r *repairer) mendMarks(ctx context.Context) error {
 		if len(names) == 0 || unsettled[ino] || fixed[ino]&fsop.FixedContents != 0 {
 			return func() {}, nil
 		}
-		mark := &audit.MarkRepair{Ino: ino, Seen: seen[i].Named, Fixed: fixed[ino], Names: uint32(len(names))}
+		mark := &audit.MarkRepair{Ino: ino, Seen: seen[i].Named, Fixed: fixed[ino]}
 		for _, name := range names {
-			if folders[name.Dir]&fsop.WhenReadOnly != 0 {
+			if mark.Folders = append(mark.Folders, name.Dir); folders[name.Dir]&fsop.WhenReadOnly != 0 {
 				mark.Inside++
 			}
+		}
+		// A folder may have the mark of its own, so it loses that only if it has thought itself in a folder for publishing.
+		if former := r.reconciled[ino]; seen[i].Type == syscall.S_IFDIR && (former == names[0].Dir || mark.Inside == 0 && !r.tree.claims[former].Publishes) {
+			return func() {}, nil
 		}
 		reply, err := ask(ctx, r.checker, audit.Repair, ino.Shard(), &audit.RepairRequest{Mark: mark})
 		return func() {
@@ -78,7 +83,7 @@ func (r *repairer) mendMarks(ctx context.Context) error {
 			case reply.Outdated:
 			case !marked && mark.Inside > 0:
 				r.did(r.tree.path(names[0]), "marked it for publishing, as its folder is")
-			case marked && mark.Inside == 0 && seen[i].Type != syscall.S_IFDIR:
+			case marked && mark.Inside == 0:
 				r.did(r.tree.path(names[0]), "took its mark for publishing away, since it is in no such folder")
 			}
 		}, err

@@ -28,7 +28,7 @@ var ErrNamesUnknown = errors.New("nothing more can be repaired while a shard is 
 // salvage. It returns what it has done, with an error too.
 func Repair(ctx context.Context, options Options) ([]Problem, error) {
 	options.SkipPacks = true
-	r := &repairer{}
+	r := &repairer{reconciled: map[ident.Ino]ident.Ino{}}
 	// An inode whose names are being changed looks wrong for a moment. One that is wrong looks so in every round.
 	var doubtful []ident.Ino
 	release := func() {}
@@ -65,7 +65,9 @@ func Repair(ctx context.Context, options Options) ([]Problem, error) {
 		if afresh, err = r.round(ctx); err != nil {
 			return r.done, err
 		} else if !afresh && len(doubtful) == 0 {
-			err = errors.Join(r.tagStrays(ctx), r.relist(ctx), r.mendMarks(ctx), r.finish(ctx, began))
+			if err = errors.Join(r.tagStrays(ctx), r.relist(ctx), r.mendMarks(ctx)); err == nil {
+				err = r.finish(ctx, began)
+			}
 			return r.done, err
 		}
 	}
@@ -82,7 +84,8 @@ type repairer struct {
 	*checker     // of this round
 	lostAndFound *audit.Name
 	done         []Problem
-	reconciled   []ident.Ino
+	// reconciled has the inodes that have disagreed with their names, with the parent that each first claimed.
+	reconciled map[ident.Ino]ident.Ino
 }
 
 // round reports whether it found anything to repair.
@@ -96,7 +99,7 @@ func (r *repairer) round(ctx context.Context) (tried bool, _ error) {
 		if err := r.reconcile(ctx, &seen.Sighting, names); err != nil {
 			return true, err
 		}
-		tried, r.reconciled = true, append(r.reconciled, ino)
+		tried, r.reconciled[ino] = true, cmp.Or(r.reconciled[ino], seen.Parent)
 	}
 	// Parents can be trusted to show a loop only once they agree with the names.
 	if tried {

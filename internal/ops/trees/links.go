@@ -247,6 +247,9 @@ func (c *cloning) nameHasStayed(ctx context.Context, in *folder, name string, fi
 		}
 		return false, unlessGone(err)
 	}
+	if stayed, err := c.pathHasStayed(ctx, in); !stayed {
+		return false, err
+	}
 	if _, moved, err := c.hasMoved(ctx, file); err != nil || !moved {
 		return err == nil, err
 	}
@@ -255,6 +258,22 @@ func (c *cloning) nameHasStayed(ctx context.Context, in *folder, name string, fi
 		return false, unlessGone(err)
 	}
 	return !now.Forgotten && !slices.ContainsFunc(now.Entries, func(e fsop.DirEntry) bool { return e.Name == name }), nil
+}
+
+// pathHasStayed repeats the checks of a folder and of those above it, since a name there is to get what is newer than those checks.
+func (c *cloning) pathHasStayed(ctx context.Context, f *folder) (bool, error) {
+	for ; f != nil; f = f.parent {
+		now, moved, err := c.hasMoved(ctx, &fsop.Attr{Ino: f.from.Ino, Version: f.from.Version})
+		if moved {
+			return false, err
+		}
+		c.mu.Lock()
+		kept := f.followRights(now)
+		if c.mu.Unlock(); !kept {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // updateCopy fails if the copy differs from the file's newest state in more than times and extended attributes.

@@ -171,3 +171,30 @@ func TestACloneKeepsALinkThatAFileGainsAheadOfItsWalk(t *testing.T) {
 		}
 	})
 }
+
+func TestAGainedLinkBringsNoLaterBytesIntoAFolderThatWasClosedOrMoved(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		withShot(t, func(s studio) {
+			s.must(s.tree.MkdirAll("src/late", 0o700), s.tree.MkdirAll("src/pub/sub", 0o755), s.tree.WriteFile("src/pub/sub/f", []byte("public"), 0o644))
+			defer trees.BeforeCopying(func(path string) {
+				if !strings.HasSuffix(path, "/late") {
+					return
+				}
+				time.Sleep(5 * time.Second)
+				file, err := "src/pub/sub/f", s.tree.Chmod("src/pub", 0o700)
+				if moves {
+					file, err = "src/old/sub/f", s.tree.Rename("src/pub", "src/old")
+				}
+				if err = errors.Join(err, s.tree.WriteFile(file, []byte("secret"), 0o644), s.tree.Link(file, "src/late/g")); err != nil {
+					s.Error(err)
+				}
+			})()
+			s.must(s.job(root).Clone(s.ctx, "/src", "/copy"))
+			got, err := s.tree.ReadFile("copy/pub/sub/f")
+			folder, failure := s.tree.Stat("copy/pub")
+			if s.must(err, failure); string(got) == "secret" && (moves || folder.Mode().Perm() != 0o700) {
+				s.Errorf("the clone has the secret in a folder of mode %v, which has moved: %v", folder.Mode(), moves)
+			}
+		})
+	}
+}

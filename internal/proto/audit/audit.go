@@ -209,13 +209,16 @@ type InodeRepair struct {
 	Parent ident.Ino
 }
 
-// MarkRepair gives an inode fsop.WhenReadOnly if some of its names are in folders that have that, and otherwise takes it from a file.
+// MarkRepair gives an inode fsop.WhenReadOnly if some of its names are in folders that have that, and otherwise takes it away.
+// It does nothing unless a salvage awaits its repair, or to a file that has followed all its moves.
 type MarkRepair struct {
 	Ino ident.Ino
 	// Seen is its Named from before the names were found, and Fixed its fixity then.
-	Seen          ident.Pos
-	Fixed         uint8
-	Names, Inside uint32
+	Seen  ident.Pos
+	Fixed uint8
+	// Folders has the folder of each name, and Inside counts those that have the mark.
+	Folders []ident.Ino
+	Inside  uint32
 }
 
 // RepairReply says whether nothing was done, because what the repair concerns has changed.

@@ -533,7 +533,14 @@ func (z *MarkRepair) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, z.Fixed)
-	o = msgp.AppendUint32(o, z.Names)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Folders)))
+	for za0001 := range z.Folders {
+		o, err = z.Folders[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Folders", za0001)
+			return
+		}
+	}
 	o = msgp.AppendUint32(o, z.Inside)
 	return
 }
@@ -571,10 +578,27 @@ func (z *MarkRepair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Names, bts, err = msgp.ReadUint32Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Names")
+			err = msgp.WrapError(err, "Folders")
 			return
+		}
+		if zb0002 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Folders) >= int(zb0002) {
+			z.Folders = (z.Folders)[:zb0002]
+		} else {
+			z.Folders = make([]ident.Ino, zb0002)
+		}
+		for za0001 := range z.Folders {
+			bts, err = z.Folders[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Folders", za0001)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -601,7 +625,11 @@ func (z *MarkRepair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkRepair) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + z.Seen.Msgsize() + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Ino.Msgsize() + z.Seen.Msgsize() + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Folders {
+		s += z.Folders[za0001].Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -83,22 +84,29 @@ func (t *Txn) repairInode(r *audit.InodeRepair) error {
 func (t *Txn) repairMark(r *audit.MarkRepair) error {
 	node, err := t.inode(fsop.AttrKey(r.Ino))
 	switch {
-	case err != nil || node.IsImmutable() || !level.OutsideNames.Open(t.Level()):
+	case err != nil:
 		return err
-	case node.Named != r.Seen || node.Fixed != r.Fixed || NamesDue(&node.Attr) != int64(r.Names):
+	case node.IsImmutable() || !level.OutsideNames.Open(t.Level()) || len(r.Folders) == 0,
+		node.Named != r.Seen || node.Fixed != r.Fixed || NamesDue(&node.Attr) != int64(len(r.Folders)):
 		return ErrRaced
+	}
+	if !node.IsDir() {
+		known := append([]ident.Ino{node.Folder}, node.OtherFolders...)
+		if slices.Sort(known); slices.Equal(known, slices.Sorted(slices.Values(r.Folders))) { // Its mark may be its own.
+			return ErrRaced
+		}
+		node.Folder, node.OtherFolders = r.Folders[0], r.Folders[1:min(len(r.Folders), mostFolders)]
 	}
 	outside := uint32(0)
 	if r.Inside > 0 {
-		node.Fixed, outside = node.Fixed|fsop.WhenReadOnly, r.Names-r.Inside
-	} else if !node.IsDir() {
+		node.Fixed, outside = node.Fixed|fsop.WhenReadOnly, uint32(len(r.Folders))-r.Inside
+	} else {
 		node.Fixed &^= fsop.WhenReadOnly
 	}
-	if node.Fixed == r.Fixed && node.Outside == outside {
-		return nil
+	if node.Fixed != r.Fixed || node.Outside != outside {
+		t.touch(&node)
 	}
 	node.Outside, node.Listed, node.ListsInside = outside, nil, false
-	t.touch(&node)
 	if t.putInode(&node); node.IsDir() {
 		t.outdate(fsop.AccessKey(node.Ino))
 	}

@@ -39,6 +39,9 @@ func (o *owner) sight(ctx context.Context, req *fsop.InodeRequest) (*audit.Sight
 
 // repair makes a repair that fsck has asked for, unless what it saw has changed since.
 func (o *owner) repair(ctx context.Context, req *audit.RepairRequest) (*audit.RepairReply, error) {
+	if req.Mark != nil && o.host.config.Load().Unrepaired == 0 {
+		return &audit.RepairReply{Outdated: true}, nil
+	}
 	err := o.commits.Update(ctx, func(t *namespace.Txn) error { return t.Repair(req) })
 	if errors.Is(err, namespace.ErrRaced) || errors.Is(err, syscall.ESTALE) {
 		return &audit.RepairReply{Outdated: true}, nil

@@ -189,6 +189,9 @@ func TestARepairMendsTheListOfAFileThatWasHalfRenamed(t *testing.T) {
 }
 
 func TestAFileWithVeryManyNamesLeavesWithTheLast(t *testing.T) {
+	if simcluster.RaceDetector {
+		t.Skip("it is slow under the race detector, so CI runs it without")
+	}
 	simulate(t, simcluster.Options{Seed: 96, Shards: 2}, func(w world) {
 		c := w.client("artist")
 		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
