@@ -126,7 +126,7 @@ func (c *cloning) askWhetherMade(ctx context.Context, f *folder) error {
 	}
 	now, err := c.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: f.parent.from.Ino, Since: f.parent.since})
 	if err == nil {
-		c.noteArrived(f.parent, nil, now.Made)
+		c.noteArrived(f.parent, nil, now.Made, false)
 	}
 	return unlessGone(err)
 }
@@ -154,7 +154,7 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 	if now.Attr.DataVersion != f.from.DataVersion && (now.Forgotten || len(now.Entries) > 0) {
 		f.amend()
 	}
-	c.noteArrived(f, now.Entries, now.Made)
+	c.noteArrived(f, now.Entries, now.Made, f.since < f.from.DataVersion)
 	if f.since = now.Attr.DataVersion; !now.Forgotten {
 		return now, nil
 	}
@@ -165,7 +165,7 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 	c.unsettled.Store(true)
 	return now, c.each(ctx, c.source, f.path, &f.from, func(_ context.Context, at place) error {
 		if c.copiedAs(f, at.Name) != at.Ino {
-			c.noteArrived(f, []fsop.DirEntry{at.DirEntry}, nil)
+			c.noteArrived(f, []fsop.DirEntry{at.DirEntry}, nil, false)
 		}
 		return nil
 	})
@@ -226,7 +226,7 @@ func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	})
 	chosen := map[arrival]arrival{} // Its keys are only places.
 	for _, at := range found {
-		name := arrival{at.in, fsop.DirEntry{Name: at.Name}}
+		name := arrival{in: at.in, DirEntry: fsop.DirEntry{Name: at.Name}}
 		if chosen[name] = at; err == nil && at.in.isKept() && c.copiedAs(at.in, at.Name) != 0 {
 			displaced, err = true, c.drop(ctx, at.in, at.Name)
 		}
@@ -268,7 +268,7 @@ func (c *cloning) choosePlaces(ctx context.Context, arrivals []arrival) (chosen 
 			return []arrival{at}, nil
 		case found.Ino == at.Ino:
 			chosen = append(chosen, at)
-		case c.copiedAs(at.in, at.Name) == 0:
+		case c.copiedAs(at.in, at.Name) == 0 && !at.early:
 			free = append(free, at)
 		default:
 			gone = append(gone, at)

@@ -90,6 +90,8 @@ func (f *folder) place(entry fsop.DirEntry) place {
 type arrival struct {
 	in *folder
 	fsop.DirEntry
+	// early is set if it may be from before the folder was listed. Unless it has lasted, it may never have had the copy's path.
+	early bool
 }
 
 // ledger is what a clone knows of its folders.
@@ -204,12 +206,12 @@ func (l *ledger) noteCopied(from ident.Ino, copied state, in ident.Ino, name str
 	}
 }
 
-func (l *ledger) noteArrived(in *folder, entries []fsop.DirEntry, made []ident.Ino) {
+func (l *ledger) noteArrived(in *folder, entries []fsop.DirEntry, made []ident.Ino, early bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, entry := range entries {
 		entry.Inode = nil
-		if a := (arrival{in, entry}); !fsop.IsPrivateName(entry.Name) && !slices.Contains(l.arrivals[entry.Ino], a) {
+		if a := (arrival{in, entry, early}); !fsop.IsPrivateName(entry.Name) && !slices.Contains(l.arrivals[entry.Ino], a) {
 			l.arrivals[entry.Ino] = append(l.arrivals[entry.Ino], a)
 		}
 	}

@@ -198,3 +198,27 @@ func TestAGainedLinkBringsNoLaterBytesIntoAFolderThatWasClosedOrMoved(t *testing
 		})
 	}
 }
+
+func TestACloneRevivesNoNameThatAFolderLostBeforeItArrived(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.Mkdir("src", 0o755), s.tree.Mkdir("work", 0o755), s.tree.WriteFile("f", nil, 0o644), s.tree.Link("f", "src/f"),
+			s.tree.Link("f", "work/old"), s.tree.Remove("work/old"), s.tree.WriteFile("f", []byte("later"), 0o644))
+		var asks atomic.Int32
+		defer trees.BeforeAsking(func() {
+			var err error
+			if ask := asks.Add(1); ask < 3 { // The clone sees the file unchanged for two rounds.
+				err = errors.Join(s.tree.Link("f", "src/tmp"), s.tree.Remove("src/tmp"))
+			} else if ask == 3 {
+				err = s.tree.Rename("work", "src/work")
+			}
+			if err != nil {
+				s.Error(err)
+			}
+		})()
+		s.must(s.job(root).Clone(s.ctx, "/src", "/copy"))
+		s.ino("/copy/work")
+		if _, err := s.tree.Stat("copy/work/old"); err == nil {
+			s.Error("the clone has a path that never was")
+		}
+	})
+}

@@ -39,7 +39,8 @@ type Auditor struct {
 	packs    map[chunk.Object]packUse
 	counted  Summary
 	summary  Summary
-	layers   map[Address]ownLayers // until they have been seen
+	layers   map[Address]ownLayers       // until they have been seen
+	heirs    map[ident.Ino]ident.Project // of the files that have left one project, and are about to join another
 	shared   sharingAudit
 	tally    tally
 }
@@ -71,7 +72,7 @@ func NewAuditor(shard ident.Shard, report *audit.ShardReport, watched []ident.Po
 	a := &Auditor{
 		Bases: map[chunk.Object][]Placement{}, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{},
 		unlinked: map[ident.Ino]bool{}, dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{},
-		layers: map[Address]ownLayers{}, shared: newSharingAudit(), Unflushed: map[ident.Pos][]ident.Ino{},
+		layers: map[Address]ownLayers{}, shared: newSharingAudit(), heirs: map[ident.Ino]ident.Project{}, Unflushed: map[ident.Pos][]ident.Ino{},
 	}
 	for _, pos := range watched {
 		a.watched[pos] = nil
@@ -126,6 +127,9 @@ func (a *Auditor) Take(key string, raw []byte) {
 		a.tally.queued = append(a.tally.queued, ident.Ino(number(key, 0)))
 	case classClaim:
 		a.counted.Claims++
+		if c := parseClaim(key); c.holder == vacated {
+			a.heirs[c.ino] = c.heir
+		}
 	case classEvent:
 		a.counted.Events++
 	case classLocks:
@@ -283,7 +287,7 @@ func (a *Auditor) inode(key string, node inode) {
 			a.wrong(ino, "it has entries, but has been removed or is no directory")
 		}
 	}
-	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent, Project: node.Project}
+	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent, Project: cmp.Or(node.Project, a.heirs[ino])}
 	claim.Publishes, claim.Linked = node.Fixed&fsop.WhenReadOnly != 0, !node.IsDir() && node.Nlink > 1
 	if !node.IsDir() {
 		a.report.Files++
@@ -291,7 +295,7 @@ func (a *Auditor) inode(key string, node inode) {
 		a.wrong(ino, "its link count is %d, but it has %d subdirectories", node.Nlink, dir.subdirs)
 	}
 	for ; len(a.local) > 0 && a.local[0].Ino == ino; a.local = a.local[1:] {
-		if node.Project == 0 && len(a.tally.projects) > 0 {
+		if claim.Project == 0 && len(a.tally.projects) > 0 {
 			a.tally.untagged = append(a.tally.untagged, a.local[0])
 		}
 		if claim.Names--; a.local[0].Type != node.Type() {

@@ -188,6 +188,24 @@ func TestARepairMendsTheListOfAFileThatWasHalfRenamed(t *testing.T) {
 	})
 }
 
+func TestFsckFindsNoFaultInAFileThatIsPassingToAnotherProject(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 99, Shards: 2}, func(w world) {
+		c, operator := w.client("artist"), w.Admin()
+		first, second := w.create(c, ident.Root, "first", syscall.S_IFDIR), w.create(c, ident.Root, "second", syscall.S_IFDIR)
+		w.addName(c, w.create(c, first, "a", syscall.S_IFREG), second, "a")
+		w.adopt("first")
+		w.adopt("second")
+		router, err := operator.Router(w.ctx)
+		w.must(err)
+		defer router.Close()
+		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: first, Name: "a"}))
+		report, err := fsck.Check(w.ctx, fsck.Options{Client: operator.Client, Router: router})
+		if w.must(err); len(report.Problems) > 0 {
+			w.Errorf("fsck finds %v", report.Problems)
+		}
+	})
+}
+
 func TestAFileWithVeryManyNamesLeavesWithTheLast(t *testing.T) {
 	if simcluster.RaceDetector {
 		t.Skip("it is slow under the race detector, so CI runs it without")
