@@ -19,6 +19,8 @@ A crash just after the last reply left one. So did an asynchronous request that 
 
 We passed over a checksum of each piece, since the kernel alone decides where the later ones are cut. To drop the design would let a kill or a crash tear such calls again.
 
+That left a hole and made another, which [A56](A56-a-vectored-write-is-partly-dropped.md) closes.
+
 **Cost.** A split append, or a split write with `O_DIRECT`, takes one more look at `/proc` and at the kernel's queue. That was reasoned, and not timed.
 
 **Tests.** `mount.TestAWriteAfterACrashIsNoPieceOfAFinishedCall`, `TestAnAsynchronousWriteIsNoFirstPieceOfItsThreadsCall` and `TestALinkedAppendIsNoFirstPieceOfItsThreadsLastCall` were seen to fail without the fix.

@@ -1,6 +1,9 @@
 package mount
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -10,7 +13,7 @@ import (
 
 // A write of up to MaxIO bytes that the kernel splits is made whole at its first request, from the caller's memory. Its
 // later requests are only answered. So no kill, cut or crash can come between its pieces. A record can outlive its call, so a request
-// counts as a piece only while its thread is seen in that call.
+// counts as a piece only if it is shown to belong to that call. Any other is written.
 
 // aheadRecord describes those requests.
 type aheadRecord struct {
@@ -22,6 +25,8 @@ type aheadRecord struct {
 	Last, NotTo uint64
 }
 
+func (a *aheadRecord) start() uint64 { return a.To - a.Length }
+
 func (a *aheadRecord) isSpent() bool { return a.NotTo == ^a.To }
 
 // isLaterThan orders the records of two calls. A crash leaves both if it comes before the first is deleted.
@@ -32,18 +37,36 @@ func (a *aheadRecord) isLaterThan(b *aheadRecord) bool {
 	return !a.isSpent() && a.From > b.From
 }
 
+// wholeWrite is all that a call writes.
+type wholeWrite struct {
+	data    []byte
+	buffers []thread.Range // where the caller has it
+	appends bool
+}
+
 type writtenAhead struct {
 	aheadRecord
 	record *ledger.Record[aheadRecord]
+	made   *wholeWrite // or nil, if a predecessor has made it
+}
+
+// newAhead describes the requests that will follow a first one. It copies the bytes, which are in that request's space.
+func newAhead(r *request, n *node, in *fuse.WriteIn, made wholeWrite) *writtenAhead {
+	length := uint64(len(made.data))
+	made.data = bytes.Clone(made.data)
+	return &writtenAhead{
+		aheadRecord: aheadRecord{Node: n.id, From: in.Offset + uint64(in.Size), To: in.Offset + length, Length: length, Caller: r.Thread()},
+		made:        &made,
+	}
 }
 
 // setAhead takes nil once no such request is to come. It needs n.mu.
-func (fs *fileSystem) setAhead(n *node, ahead *aheadRecord) {
+func (fs *fileSystem) setAhead(n *node, ahead *writtenAhead) {
 	if n.ahead != nil {
 		n.ahead.record.Delete()
 	}
-	if n.ahead = nil; ahead != nil {
-		n.ahead = &writtenAhead{*ahead, aheadRecords.Add(fs.state.ledger, *ahead)}
+	if n.ahead = ahead; ahead != nil {
+		ahead.record = aheadRecords.Add(fs.state.ledger, ahead.aheadRecord)
 	}
 }
 
@@ -51,7 +74,7 @@ func (fs *fileSystem) setAhead(n *node, ahead *aheadRecord) {
 var afterLastPiece = func() {}
 
 // answerAhead answers a request whose bytes have been written, and reports whether it was one.
-func (fs *fileSystem) answerAhead(r *request, n *node, in *fuse.WriteIn) bool {
+func (fs *fileSystem) answerAhead(r *request, n *node, in *fuse.WriteIn, data []byte) bool {
 	n.mu.Lock()
 	ahead, end := n.ahead, in.Offset+uint64(in.Size)
 	if n.mu.Unlock(); ahead == nil || ahead.Caller != r.Thread() || in.Offset < ahead.From || end > ahead.To {
@@ -61,7 +84,7 @@ func (fs *fileSystem) answerAhead(r *request, n *node, in *fuse.WriteIn) bool {
 		return false
 	}
 	done := fs.actFor(r)
-	isPiece := ahead.isSpent() || waitsInWriteOf(r, ahead.Length)
+	isPiece := ahead.isSpent() || ahead.hasPiece(&writeRequest{r, n, in, data, &fs.sizes})
 	if done(); !isPiece {
 		return false
 	}
@@ -78,16 +101,33 @@ func (fs *fileSystem) answerAhead(r *request, n *node, in *fuse.WriteIn) bool {
 	return true
 }
 
-// waitsInWriteOf reports whether a request's thread is seen in a synchronous write of some length. It needs actFor.
-func waitsInWriteOf(r *request, length uint64) bool {
+// hasPiece reports whether a request of the caller, in the record's range, belongs to the call. It needs actFor.
+func (a *writtenAhead) hasPiece(w *writeRequest) bool {
+	start, seen := a.start(), transfersOf(w.request)
+	isWritten := a.made != nil && bytes.HasPrefix(a.made.data[w.in.Offset-start:], w.data)
+	if len(seen) == 0 { // A process can hide in the middle of a call. To write a piece again harms only an append.
+		return isWritten && a.made.appends
+	}
+	t := &seen[0]
+	if len(seen) > 1 || !t.Writes || t.Async || t.Length() != a.Length {
+		return false
+	}
+	if w.appendsIn(t) { // Another thread may have changed the buffers since, and the call is then free to write either version.
+		return a.made == nil || a.made.appends && (isWritten || slices.Equal(t.Buffers, a.made.buffers))
+	}
+	offset, isOfFile := w.offsetOf(t)
+	return isOfFile && offset == start && (a.made == nil || isWritten && !a.made.appends)
+}
+
+// transfersOf returns those of the call that a request's thread is in, if they can be seen. It needs actFor.
+func transfersOf(r *request) []thread.Transfer {
 	const looks = 50 // One can take a thread that is slow to fall asleep for one that has gone on.
 	for range looks {
 		if call, err := r.Thread().Call(r.Context()); err == nil {
-			seen := r.Thread().Transfers(call)
-			return len(seen) == 1 && seen[0].Writes && !seen[0].Async && seen[0].Length() == length
+			return r.Thread().Transfers(call)
 		}
 	}
-	return false
+	return nil
 }
 
 func (fs *fileSystem) restoreAhead() {
@@ -102,7 +142,7 @@ func (fs *fileSystem) restoreAhead() {
 			record.Delete()
 		} else {
 			fs.setAhead(n, nil)
-			n.ahead = &writtenAhead{saved, record}
+			n.ahead = &writtenAhead{aheadRecord: saved, record: record}
 		}
 		n.mu.Unlock()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -72,6 +73,86 @@ func TestAnAsynchronousWriteIsNoFirstPieceOfItsThreadsCall(t *testing.T) {
 			errorOf(asyncWays["AIO"].do(asyncCall{fd: file.Fd(), buffer: block('n', 512), offset: 4096})))
 	}))
 	a.wantBytesAt("file", 4096, block('n', 512))
+}
+
+func TestAnAsynchronousWriteWithoutODirectIsNoFirstPieceEither(t *testing.T) {
+	needAsync(t)
+	a, b := twoMounts(t)
+	a.write("file", string(block('-', 32768)))
+	file := b.open("file", os.O_WRONLY)
+	inParts := func(data []byte, offset int64) error {
+		return errorOf(unix.Pwritev(int(file.Fd()), slices.Collect(slices.Chunk(data, 16)), offset))
+	}
+	for round := range byte(40) {
+		old, newer := block(round, 16384), block(100+round, 16384)
+		must(t, onOwnThread(func() error {
+			await, err := submitAIO(asyncCall{fd: file.Fd(), buffer: old[:4096]})
+			if err != nil {
+				return err
+			}
+			return errors.Join(inParts(old, 0), errorOf(await()), inParts(newer, 4096))
+		}))
+		a.wantBytesAt("file", 4096, newer)
+	}
+}
+
+// splitCall is a write of 1024 parts, whose memory can be taken away while it is under way.
+type splitCall struct{ data, vector []byte }
+
+func newSplitCall(t *testing.T, of byte) splitCall {
+	const parts, each = 1024, 16
+	memory, err := unix.Mmap(-1, 0, 1<<17, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	must(t, err)
+	t.Cleanup(func() { _ = unix.Munmap(memory) })
+	c := splitCall{memory[:parts*each], memory[1<<16:]}
+	copy(c.data, block(of, len(c.data)))
+	vector := unsafe.Slice((*[2]uintptr)(unsafe.Pointer(&c.vector[0])), parts)
+	for i := range vector {
+		vector[i] = [2]uintptr{uintptr(unsafe.Pointer(&c.data[i*each])), each}
+	}
+	return c
+}
+
+func (c splitCall) write(file *os.File, offset int) (int, error) {
+	written, _, errno := unix.Syscall6(unix.SYS_PWRITEV, file.Fd(), uintptr(unsafe.Pointer(&c.vector[0])), 1024, uintptr(offset), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(written), nil
+}
+
+// hideOnceWritten makes some memory unreadable as soon as a file has bytes. The function that it returns waits for that.
+func (f folder) hideOnceWritten(name string, memory []byte) (await func() error) {
+	hidden := make(chan error, 1)
+	go func() {
+		for stat, began := (unix.Stat_t{}), time.Now(); stat.Size == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+			_ = unix.Stat(f.path(name), &stat)
+		}
+		hidden <- unix.Mprotect(memory, unix.PROT_NONE)
+	}()
+	return func() error { return <-hidden }
+}
+
+func TestAWriteIsNoPieceOfACallThatWasCutShort(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	for name, offset := range map[string]int{"further on": 4096, "at the same place": 0} {
+		file, old, newer := b.open(name, os.O_WRONLY|os.O_CREATE), newSplitCall(t, 'o'), newSplitCall(t, 'n')
+		await := a.hideOnceWritten(name, old.data)
+		must(t, onOwnThread(func() error {
+			return errors.Join(errorOf(old.write(file, 0)), await(), errorOf(newer.write(file, offset)))
+		}))
+		a.wantBytesAt(name, offset, newer.data)
+	}
+}
+
+func TestAnAppendLandsOnceThoughItsCallGoesOutOfSight(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	log, call := b.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND), newSplitCall(t, 'r')
+	await := a.hideOnceWritten("log", call.vector) // The kernel has its own copy.
+	written, err := call.write(log, 0)
+	must(t, errors.Join(err, await()))
+	wantEqual(t, "what the call returns", written, len(call.data))
+	wantEqual(t, "the size", a.stat("log").Size, int64(len(call.data)))
 }
 
 func TestALinkedAppendIsNoFirstPieceOfItsThreadsLastCall(t *testing.T) {

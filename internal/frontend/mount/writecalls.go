@@ -20,12 +20,12 @@ const (
 // writeCall is what is known of the call behind a write.
 type writeCall struct {
 	appends   bool
-	onlyAtEnd bool   // it may be an append by flag, or a plain write at the same offset
-	waits     bool   // its thread is known to wait for the reply
-	whole     []byte // all its bytes, if it is made at once
-	split     bool   // it may have other pieces, and is to be one change with them
-	left      uint64 // its bytes from this piece on, or zero if that is not known
-	mayGoOn   bool   // it is unseen, and its request is as long as a piece of one longer buffer is
+	onlyAtEnd bool        // it may be an append by flag, or a plain write at the same offset
+	waits     bool        // its thread is known to wait for the reply
+	whole     *wholeWrite // if it is made at once
+	split     bool        // it may have other pieces, and is to be one change with them
+	left      uint64      // its bytes from this piece on, or zero if that is not known
+	mayGoOn   bool        // it is unseen, and its request is as long as a piece of one longer buffer is
 }
 
 // writeRequest finds out what a write's request does not say of its call. It reads the caller's memory, so it needs actFor.
@@ -46,6 +46,11 @@ func (w *writeRequest) hasAppendFlag() bool { return w.in.Flags&unix.O_APPEND !=
 func (w *writeRequest) mayBeLinked() bool { return w.in.Flags&unix.O_DIRECT != 0 }
 
 func appendsByFlag(t thread.Transfer) bool { return t.Flags&unix.RWF_APPEND != 0 }
+
+// appendsIn reports whether a transfer through the request's descriptor appends.
+func (w *writeRequest) appendsIn(t *thread.Transfer) bool {
+	return w.hasAppendFlag() && t.Flags&rwfNoAppend == 0 || appendsByFlag(*t)
+}
 
 // call returns once the earlier pieces of what may be an append are over.
 func (w *writeRequest) call() (writeCall, error) {
@@ -109,7 +114,7 @@ func (w *writeRequest) unseenCall(mayBeEnd, isPlain bool) (writeCall, error) {
 
 // fit returns the call of one of the thread's transfers, if the request is known to belong to it and that makes a difference.
 func (w *writeRequest) fit(t *thread.Transfer, seen []thread.Transfer, extends, mayBeEnd bool) (c writeCall, fits bool) {
-	c.appends = w.hasAppendFlag() && t.Flags&rwfNoAppend == 0 || appendsByFlag(*t)
+	c.appends = w.appendsIn(t)
 	// The thread may have gone on to this call from one that was asynchronous. Those extend the file only after another mount's truncation.
 	switch {
 	case !t.Async && !w.mayBeLinked() && c.appends && w.hasAppendFlag() && mayBeEnd:
@@ -179,19 +184,19 @@ func (w *writeRequest) endsElsewhere() bool {
 }
 
 // wholeOf returns all that a call writes, if the request is its first piece and the kernel will send all the rest.
-func (w *writeRequest) wholeOf(t *thread.Transfer, appends bool) []byte {
+func (w *writeRequest) wholeOf(t *thread.Transfer, appends bool) *wholeWrite {
 	if t.Async || t.Length() > fusedev.MaxIO || !w.Thread().MayGrowFilesTo(w.in.Offset+t.Length()) {
 		return nil
 	}
 	// An asynchronous request can have the same bytes as the start of its thread's call.
-	if t.PagesIn(w.length()) < leastPiece || (appends || w.mayBeLinked()) && isFollowed(w.request) {
+	if t.PagesIn(w.length()) < leastPiece || isFollowed(w.request) {
 		return nil
 	}
 	whole := w.Space(uint32(t.Length()))
 	if start, ok := w.offsetOf(t); !ok || !appends && start != w.in.Offset || !t.Load(whole) || string(whole[:len(w.data)]) != string(w.data) {
 		return nil
 	}
-	return whole
+	return &wholeWrite{whole, t.Buffers, appends}
 }
 
 // isFollowed lets a test make that look late.

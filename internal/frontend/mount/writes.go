@@ -55,7 +55,7 @@ func (fs *fileSystem) write(r *request, n *node) error {
 	var err error
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		err = fs.writeBack(n, data, in.Offset)
-	} else if fs.answerAhead(r, n, in) {
+	} else if fs.answerAhead(r, n, in, data) {
 		return nil
 	} else {
 		err = fs.writeDirect(r, n, in, data)
@@ -82,10 +82,10 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 	if !w.waits {
 		n.ends.unseen.Store(true)
 	}
-	var ahead *aheadRecord
+	var ahead *writtenAhead
 	if w.whole != nil {
-		ahead = &aheadRecord{Node: n.id, From: in.Offset + uint64(len(data)), To: in.Offset + w.left, Length: w.left, Caller: r.Thread()}
-		data, w.split = w.whole, false
+		ahead = newAhead(r, n, in, *w.whole)
+		data, w.split = w.whole.data, false
 	}
 	var call *wholeCall
 	if w.split || w.onlyAtEnd && !level.ConditionalWrites.Open(fs.client.Level()) {
@@ -100,6 +100,9 @@ func (fs *fileSystem) writeDirect(r *request, n *node, in *fuse.WriteIn, data []
 		c.caller = r.Thread()
 	}
 	n.mu.Lock()
+	if old := n.ahead; old != nil && !w.appends && old.Caller == r.Thread() && old.start() == in.Offset {
+		fs.setAhead(n, nil) // The pieces of this call would pass for those of the old one.
+	}
 	if c.locked = w.waits || n.ends.provesLock(r.Unique, end); c.locked {
 		n.ends.noteLock(r.Unique)
 	}
