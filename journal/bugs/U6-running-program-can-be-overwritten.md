@@ -15,11 +15,10 @@ The kernel tells a mount of a program's end only afterwards, so the mount first 
 **The other order.** A mount that has a file open for writing holds a second lease, and the first start on another mount holds a roll call of that. Each side asks only after its own grant, so one of two who race sees the other. A writer's roll call takes the runners' leases away, so a later start asks again. A mount asks whatever the file's mode, which covers `chmod -x`.
 A create takes the lease only if the file is executable, at this mount's `chmod +x`, or once the file has been open for 200 ms. So a small file costs no more than before.
 
-**After a failover** a writer used to get in before the running mount had reached the new owner. We had passed over a wait of one lease, since it would nearly double every writer's stall. But only a file that is executable, and has not been written since, needs it.
-So the open of such a file for writing now waits until 3 s after the takeover (`checkNotRun` in `server/shard/rollcalls.go`). A handoff carries the leases, and costs no wait. A start does not wait, so it can still miss another mount's writer then.
-The first writer after a restart of all nodes got in 3 times of 3 without the wait, and in none of 23 with it.
+**A wait after a failover, built and undone.** A writer can get in before the running mount has reached the new owner. We had a new owner hold each open for writing until 3 s after the takeover, if the file was executable and had not been written since.
+The first writer after a restart of all nodes then got in 0 times of 23, against 3 of 3. But a tester, a model, found that it [stalled every writer of such a file for 6 s](U16-a-failover-stalls-writers-of-executable-files.md).
 
-**What remains.** A writer gets in while the running mount is cut off or frozen for longer than its lease, since to wait for it would let one dead worker stop every build. So it does if that mount takes over 3 s to reach a new owner, or if the shard is handed on within that time.
+**What remains.** A writer gets in while the running mount is cut off or frozen for longer than its lease, since to wait for it would let one dead worker stop every build. So it does just after a failover, until that mount has reached the new owner.
 The Go client, and a truncation by name, ask only about executable files and take no lease.
 
 **Failing afterwards.** A program whose file has been changed all the same now gets SIGBUS at its next fault, where it ran parts of two versions (`checkNotOverwritten`). The mount compares the file's size and chunks with those at the start, from its own cache.
@@ -30,6 +29,6 @@ At first that killed sound programs: a tester, a model, saw 12 die in 264 instal
 
 **A second design, built.** Hold the roll call at each write, whatever the mode. A writer that had opened first then got ETXTBSY. But 200 small writes took 294 ms where they took 158, in one run each, and a start can still come between the call and the write. It also refuses the wrong party: whoever starts a half-written program fails the build that is writing it. It was not kept.
 
-**Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail.
+**Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail. `TestAProgramIsProtectedFromTheFirstWriterAfterAFailover` shows the failover case on request.
 
 **Cost.** Five methods, of which three need level 5. A mount's first start of a program takes three round trips. Each open for writing of a file that exists takes one, which also waits for the mounts that have run it since the last such open. So does the create of an executable file. None takes a commit. These were counted, and not timed.

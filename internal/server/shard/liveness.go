@@ -46,8 +46,6 @@ type clientLiveness struct {
 	untold map[ident.Client]ident.Pos
 	// inherited is the last position of earlier owners.
 	inherited ident.Pos
-	// takenOver is when the owner began, or zero if a handoff has brought it the leases.
-	takenOver clock.Instant
 	// recalled counts the requests that wait for each write lease to close.
 	recalled map[fsop.WriteLease]int
 	watches  map[ident.Client]*closeWatch

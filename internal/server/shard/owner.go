@@ -140,9 +140,7 @@ func (o *owner) start() error {
 	o.history.note(now, o.commits.Last())
 	o.began = o.watermark()
 	o.liveness.since, o.liveness.inherited = now, o.commits.Last()
-	if o.liveness.ticked = now; o.incoming.yielded == nil {
-		o.liveness.takenOver = now
-	}
+	o.liveness.ticked = now
 	o.noteOverlay()
 	isNew := o.lacksRoot()
 	for i := range o.transactions.unannounced {
