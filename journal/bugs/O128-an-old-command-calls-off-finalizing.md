@@ -1,6 +1,6 @@
 # O128: a command of 0.4.0 calls off a scheduled finalizing
 
-**Open** only if the planner misses the epoch that a command of 0.3.0 has written.
+**Open** only if the planner misses the epoch that an old command has written, or restarts just then.
 
 **Found by** a tester, a model, on real processes. No release has it.
 
@@ -8,9 +8,9 @@
 
 **Cause.** That release drops the field which names the schedule's level. The planner then took it for a schedule that 0.4.0 had set for its own level.
 
-**Fix.** The planner doubts a schedule only on a tree below 0.4.0's level, since that release sets none on any other.
+**Fix.** At first the planner doubted a schedule only on a tree below 0.4.0's level, since that release sets none on any other. But a tester, a model, took a whole cluster back to 0.4.0, whose nodes kept the time. The next upgrade was then finalized unasked. So the planner doubts every schedule without a level.
 
-On such a tree the two cases store the same bytes, and a command of 0.3.0 drops the time too. So each node also remembers the schedule from one epoch to the next, and the planner puts it back, unless an old node has joined.
+A command of 0.3.0 drops the time too. Each node therefore remembers the schedule from one epoch to the next, and the planner puts it back, unless an old node has joined.
 An `--undo` is now stored even if the configuration shows no schedule, since one may be about to return. On a real tree of 0.3.0, the `node lost` of either release ended the schedule before, and no longer does.
 
 **What is left.** Any node can store an `--undo`. A planner that has missed an epoch cannot tell whether that held one, and finalizing cannot be taken back, so it lets the schedule end.
@@ -18,5 +18,5 @@ An object of its own for the schedule would close this. It was not built, since 
 
 **Cost.** One more epoch after such a command. That was not timed.
 
-**Tests.** `planner.TestACommandOfThePreviousReleaseCallsOffNoFinalizing`, `simcluster.TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree` and `TestAnUndoHoldsJustAfterAnOldCommand` were each seen to fail without their part of the fix.
+**Tests.** `planner.TestAScheduleEndsWithAWayBackOfTheWholeCluster`, `simcluster.TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree` and `TestAnUndoHoldsJustAfterAnOldCommand` were each seen to fail without their part of the fix. `simcluster.TestACommandOfThePreviousReleaseCallsOffNoFinalizing` replaces a test of the planner alone, whose input was just what a way back leaves.
 `TestOldCommandsInARowCallOffNoFinalizing` is marked as expected to fail.

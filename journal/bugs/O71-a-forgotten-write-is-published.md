@@ -44,6 +44,9 @@ On real processes a flush came between a file's two writes, the mount ended, and
 | The client forgets a stored write of an open file, as it did | By the code, its own rename of a whole file would be refused if only the close was lost. It now remembers the write until the close is stored |
 | The inode lists all its writers | Not built. It names the last, so a second writer's close ends the cover until the next write. So does a close that is overtaken by the next open's write |
 
+A tester, a model, found two gaps in that. A `chmod a-w` did not publish a barred file, and nothing made up for it once the writer had lifted the bar. And a clone from a snapshot that was taken after the salvage was not barred.
+Both are fixed, with `fsck.TestAReadOnlyFileIsPublishedOnceItsWriterHasSaidThatItIsWhole` and `TestTheCloneOfAHalfWrittenFileIsBarredOnlyFromASnapshotAfterTheSalvage`.
+
 **Cost.** By the code, the last close of a written file takes one more call and one more record, for which no program waits. An inode has one more field. A client asks every 20 s on each shard where it has a written file open.
 A whole file stays barred after a salvage if its writer died before it had told of the close, or was a Go program that exited without `FS.Close`. `truncate -s +0` accepts it.
 

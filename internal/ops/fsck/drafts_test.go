@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -194,6 +195,58 @@ func TestOnlyAWriteCountsAsOneAcrossASalvage(t *testing.T) {
 			w.must(err)
 			if w.c.IsWrittenSince(w.ctx, version) != rewritten {
 				w.Errorf("whether the file was rewritten is %v, and the client says otherwise", rewritten)
+			}
+		}
+	})
+}
+
+// leaveOpen cuts off a client that has a file open for writing, once its write to that is in the bucket.
+func (w *world) leaveOpen(file ident.Ino) {
+	writer, err := w.ClientWith(w.ctx, "writer", fsclient.Options{})
+	w.must(err)
+	open := writer.Open(file)
+	open.WillClose(false)
+	_, err = open.Write(w.ctx, root, []byte("kept"), 0)
+	w.must(err)
+	w.must(w.Admin().Flush(w.ctx, nil))
+	w.Cut("writer")
+}
+
+func TestAReadOnlyFileIsPublishedOnceItsWriterHasSaidThatItIsWhole(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 112, Shards: 1}, func(w *world) {
+		file := w.put(ident.Root, "frame", 0)
+		_, err := w.c.Fix(w.ctx, root, fsop.Fix{Ino: file, Add: fsop.WhenReadOnly})
+		w.must(err)
+		w.leaveOpen(file)
+		loseJournals(w)
+		_, err = w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o444))})
+		w.must(err)
+		for _, want := range []bool{false, true} {
+			if inode, _, err := w.c.Stat(w.ctx, file); err != nil || inode.IsImmutable() != want {
+				w.Errorf("whether it is immutable should be %v: %+v, %v", want, inode.Attr, err)
+			}
+			w.Heal("writer")
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestTheCloneOfAHalfWrittenFileIsBarredOnlyFromASnapshotAfterTheSalvage(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 113, Shards: 1}, func(w *world) {
+		file := w.put(ident.Root, "draft", 0)
+		w.leaveOpen(file)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "before", nil))
+		w.must(w.Admin().Flush(w.ctx, nil))
+		loseJournals(w)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "after", nil))
+		stored, err := admin.Config(w.ctx, w.Bucket)
+		w.must(err)
+		for i, want := range []error{nil, syscall.EIO} {
+			snapshot := stored.Snapshots.Kept[i]
+			_, err := w.c.Clone(w.ctx, root, fsop.Clone{Snapshot: snapshot.Number, From: file, Dir: ident.Root, Name: snapshot.Name})
+			w.must(err)
+			if err := w.c.Rename(w.ctx, root, inRoot(snapshot.Name, "frame")); !errors.Is(err, want) {
+				w.Errorf("the rename of the clone from %s the salvage gives %v", snapshot.Name, err)
 			}
 		}
 	})

@@ -141,7 +141,11 @@ func (t *Txn) bearClone(req *Request, source View, from *inode, whole bool) (ino
 	}
 	node, _, err := get[inode](t.Map, inodeKey(steps[0].Ino))
 	node.Atime, node.Mtime = from.Atime, from.Mtime
-	node.Short = (from.Short || req.Clone.Snapshot == 0 && t.hasLostWrites(from, 0)) && level.ShortClones.Open(t.Level())
+	short := from.Short || req.Clone.Snapshot == 0 && t.hasLostWrites(from, 0)
+	if !short && req.Clone.Snapshot != 0 && err == nil {
+		short, err = t.wasBarredIn(req.Clone.Snapshot, from)
+	}
+	node.Short = short && level.ShortClones.Open(t.Level())
 	all, xattrsErr := source.Xattrs(&from.Attr)
 	if all = req.User.Copies(&from.Attr, &node.Attr, all); len(all) > 0 {
 		node.HasXattrs = true

@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // A checkpoint can catch a file between two writes, and a salvage can then lose the second without a trace. So an inode names the
@@ -30,4 +31,34 @@ func (v View) wasLeftOpen(node *inode, wrote ident.Pos) bool {
 func (v View) LastWrite(file ident.Ino) (ident.Pos, error) {
 	stored, _, err := get[inode](v.Map, inodeKey(file))
 	return stored.DataVersion, err
+}
+
+// publishUnbarred makes up for a chmod that could not make a file immutable while that counted as left open.
+func (t *Txn) publishUnbarred(file ident.Ino) error {
+	node, err := t.inode(fsop.AttrKey(file))
+	if err != nil || node.Writer != 0 {
+		return err
+	}
+	if t.fixIfReadOnly(&node); node.IsImmutable() {
+		t.touch(&node)
+		t.putInode(&node)
+	}
+	return nil
+}
+
+// wasBarredIn reports whether a salvage had left a file open by the time of a snapshot, whose inode that is.
+func (v View) wasBarredIn(snapshot ident.Epoch, node *inode) (barred bool, _ error) {
+	if node.Closer == 0 || node.IsImmutable() {
+		return false, nil
+	}
+	past, err := v.Snapshot(snapshot)
+	if err != nil {
+		return false, err
+	}
+	err = v.Map.Scan(key(classLost), key(classLost+1), func(key string, _ []byte) bool {
+		salvagedAt := ident.Pos(number(key, 1))
+		barred = node.DataVersion <= salvagedAt && salvagedAt < past.rows.mark.Pos
+		return !barred
+	})
+	return barred, err
 }

@@ -223,6 +223,11 @@ func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
 			node.Short, t.Summary.LastChange = node.Short || short, t.pos
 			t.putRow(inodeKey(node.Ino), &node)
 		}
+		if closed && node.Fixed == fsop.WhenReadOnly && node.DataVersion <= t.SalvagedAt {
+			if err := t.publishUnbarred(node.Ino); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

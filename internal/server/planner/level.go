@@ -21,8 +21,8 @@ func (p *plan) followUpgrade(now time.Time, schedule int64) {
 	if schedule != 0 && p.FinalizeTo != level.Current && p.Level < level.Current {
 		p.FinalizeAt, p.FinalizeTo, p.changed = schedule, level.Current, true
 	}
-	// An earlier release may have set it for its own level, unless the tree has that already. Its commands drop FinalizeTo.
-	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current && p.Level < level.Previous {
+	// An earlier release has set any other for its own level, or has kept it while all the nodes went back.
+	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current {
 		p.FinalizeAt, p.changed = 0, true
 	}
 	if p.FinalizingIsDue(now) {

@@ -155,11 +155,12 @@ func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
 	}
 }
 
-func TestACommandOfThePreviousReleaseCallsOffNoFinalizing(t *testing.T) {
+// All the nodes have been back on the previous release, so none remembers the schedule.
+func TestAScheduleEndsWithAWayBackOfTheWholeCluster(t *testing.T) {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()
-	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Previous, level.Previous, 1 // It has dropped FinalizeTo.
-	if m.run(time.Second); m.c.FinalizeAt != 1 {
-		t.Errorf("the time is %d", m.c.FinalizeAt)
+	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Previous, level.Previous, 1 // That has dropped FinalizeTo.
+	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
+		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
 	}
 }

@@ -81,8 +81,8 @@ func (w *world) writeAsOldCommand(release level.Level) {
 }
 
 // finalizesAfter schedules a finalizing, and reports whether that has happened in spite of something.
-func finalizesAfter(t *testing.T, meanwhile func(*world)) (finalized bool) {
-	simulateAt(t, level.Oldest, 3, func(w *world) {
+func finalizesAfter(t *testing.T, tree level.Level, meanwhile func(*world)) (finalized bool) {
+	simulateAt(t, tree, 3, func(w *world) {
 		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(20*time.Second), nil))
 		time.Sleep(5 * time.Second)
 		meanwhile(w)
@@ -96,15 +96,21 @@ func finalizesAfter(t *testing.T, meanwhile func(*world)) (finalized bool) {
 
 func TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree(t *testing.T) {
 	for _, release := range []level.Level{level.Oldest, level.Previous} {
-		if !finalizesAfter(t, func(w *world) { w.writeAsOldCommand(release) }) {
+		if !finalizesAfter(t, level.Oldest, func(w *world) { w.writeAsOldCommand(release) }) {
 			t.Errorf("a command of level %v has called the finalizing off", release)
 		}
 	}
 }
 
+func TestACommandOfThePreviousReleaseCallsOffNoFinalizing(t *testing.T) {
+	if !finalizesAfter(t, level.Previous, func(w *world) { w.writeAsOldCommand(level.Previous) }) {
+		t.Error("the command has called the finalizing off")
+	}
+}
+
 // The nodes have read the configuration without the schedule, and have yet to store it again.
 func TestAnUndoHoldsJustAfterAnOldCommand(t *testing.T) {
-	if finalizesAfter(t, func(w *world) {
+	if finalizesAfter(t, level.Oldest, func(w *world) {
 		mended := time.Now().Add(5 * time.Second)
 		for _, name := range w.Names(simcluster.AllNodes) {
 			w.SetProxy(name, func(bodyBytes int) error {
@@ -124,7 +130,7 @@ func TestAnUndoHoldsJustAfterAnOldCommand(t *testing.T) {
 
 func TestOldCommandsInARowCallOffNoFinalizing(t *testing.T) {
 	knownbug.Open(t, "O128", "called the finalizing off")
-	if !finalizesAfter(t, func(w *world) {
+	if !finalizesAfter(t, level.Oldest, func(w *world) {
 		w.CutBucket(simcluster.AllNodes) // so that no node sees the first epoch
 		w.writeAsOldCommand(level.Oldest)
 		w.writeAsOldCommand(level.Oldest)
