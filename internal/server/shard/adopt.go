@@ -190,6 +190,7 @@ func (o accountant) watch(adoption namespace.QueuedFolder) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		delete(o.accounting.watched, adoption.Project)
+		o.relistIfSalvaged()
 	})
 }
 

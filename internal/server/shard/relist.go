@@ -95,6 +95,20 @@ func (o accountant) relistAll(ctx context.Context, _ *wire.Empty) (*wire.Empty, 
 	return nil, wire.Errorf(wire.Invalid, "the files of projects cannot be checked while a project is being made: repeat the repair once that is over")
 }
 
+// relistIfSalvaged follows an adoption. A salvage may have undone an earlier one of the same folder, whose stakes other shards
+// still have. The caller holds o.mu.
+func (o accountant) relistIfSalvaged() {
+	if o.commits.Summary().SalvagedAt == 0 || o.life.hasStopped() || !level.Stakes.Open(o.host.config.Load().Offered) {
+		return
+	}
+	o.spawn(func() {
+		o.retryUntilDone("find the names of a new project's files", func() error {
+			_, err := ask(o.ctx, o.host, project.RelistAll, ident.Root.Shard(), &wire.Empty{})
+			return err
+		})
+	})
+}
+
 func (o accountant) tellUnlisted(ctx context.Context, req *project.UnlistedPage) (page *project.UnlistedPage, _ error) {
 	err := o.updateCommitted(ctx, func(t *namespace.Txn) (err error) {
 		page, err = t.Unlisted(req.From, req.All)
