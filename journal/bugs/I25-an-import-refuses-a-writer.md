@@ -20,3 +20,5 @@ In return it needs no ownership of the file, and also covers a fresh file on a n
 **Tests.** `transfer.TestACopyRefusesNoWriterOfItsSource`, `TestAMappingInMemoryOrOnAnOverlayIsNoticedToo` and `TestAFileIsComparedAgainWhileADirectWriteMayBeUnderWay`.
 
 **Cost.** The next run compares the files that were fresh, and every run compares those of a tmpfs. Each file that is read takes one system call in place of two. That is reasoned, not timed.
+
+**A regression.** A tester, a model, showed that a `volatile` overlay ignores the write-back, so a repeat kept old bytes. No file of an overlay now gets a fingerprint, and every run compares them. The test of mappings covers that.

@@ -26,3 +26,5 @@ Samba showed the modification time as the change time, which an exported copy ha
 An export to such a file system lists the selected folders once more, by reasoning. An import that is killed during a probe leaves an empty file, which `--delete` removes.
 
 **Two leads of testers.** A refused job left the target folder that it had made, and now removes it. `import r/link /r --delete` deleted the link that named its source. An import now spares each name on the way to its source, a mount point too. `TestATransferThroughAMountNeverDeletesItsOwnSource` shows both.
+
+**A regression.** A tester, a model, repeated an import from FUSE into an immutable folder, and it failed though nothing differed. A refused probe had counted as a change of the folder. `mount.TestARepeatedImportFromFUSEIntoAnImmutableFolderSucceeds` failed without the fix.

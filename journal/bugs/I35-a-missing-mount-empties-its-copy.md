@@ -26,5 +26,13 @@ Letting any shared name or like file pass for the volume was rejected, since a j
 
 **Its cost,** by reasoning, is one read of two small tables, and one listing of both trees below a folder that has stopped being a mount. A volume or a btrfs subvolume that is removed on purpose takes the flag once.
 
+**A third tester, a model,** emptied the copy in five more ways. Four are fixed, each with a test in `unmounted_test.go` that failed without the fix.
+
+- The bare folder had the number of the volume's root, or was itself bound into the source. Neither sign now passes for the volume if the folder has none of the copy's names.
+- `/etc/fstab` named the mount through a symbolic link, which is now followed.
+- A run with `--exclude` found nothing lacking, and wiped the mark. Such a run now keeps it.
+
+The fifth is a mount above the source, whose folder a job has made again. Marking every top would refuse each pass from a new snapshot whose inodes have other numbers, so it stays. A clone of the copy has no marks either.
+
 **What no fix can reach.** Mounting and unmounting change nothing in a folder. So take a volume that no import has seen and no table lists, whose bare folder is gone or newer than the copy.
 Both trees are then exactly as after `mv show ../elsewhere; mkdir show`, which must be copied. Refusing that too would fail every pass over a tree whose caches are cleared in that way. `TestAMissingMountThatNoImportHasSeenKeepsItsCopy` stays marked for this.

@@ -210,6 +210,18 @@ func TestAnImportOntoItselfThroughAGatewayIsRefused(t *testing.T) {
 	}
 }
 
+func TestARepeatedImportFromFUSEIntoAnImmutableFolderSucceeds(t *testing.T) {
+	own, _ := withACLs(t, true)
+	old := t.TempDir()
+	must(t, errors.Join(os.Mkdir(old+"/a", 0o755), os.Mkdir(old+"/b", 0o755), os.WriteFile(old+"/a/frame", []byte("one"), 0o644)))
+	repeat := []string{"import", reexport(t, old, 0), "/reef", "--trust-modes"}
+	for _, args := range [][]string{repeat, {"immutable", "/reef"}, repeat} {
+		if out, err := exec.Command(devtest.Binary(t), append(args, "--dir", own.Dir())...).CombinedOutput(); err != nil {
+			t.Errorf("%v ends with %v: %s", args, err, out)
+		}
+	}
+}
+
 // smbNode shows the modification time as the change time, as Samba does. No file can be made in a folder named "locked".
 type smbNode struct{ *fusefs.LoopbackNode }
 

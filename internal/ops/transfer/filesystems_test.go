@@ -260,11 +260,12 @@ func (s studio) storeAroundAnImport() {
 }
 
 func TestAMappingInMemoryOrOnAnOverlayIsNoticedToo(t *testing.T) {
-	for _, kind := range []string{"tmpfs", "overlay"} {
+	for _, how := range []string{"tmpfs", "overlay", "overlay volatile"} {
+		kind, option, _ := strings.Cut(how, " ")
 		withStudio(t, withACLs, func(s studio) {
 			s.sh("cd ..; mkdir lower upper work")
-			options := map[string]string{"overlay": "lowerdir=" + s.local("lower") + ",upperdir=" + s.local("upper") + ",workdir=" + s.local("work")}
-			if s.isInMemory() || unix.Mount(kind, s.local("old"), kind, 0, options[kind]) != nil {
+			options := map[string]string{"overlay": "lowerdir=" + s.local("lower") + ",upperdir=" + s.local("upper") + ",workdir=" + s.local("work") + "," + option}
+			if s.lacksADisk() || unix.Mount(kind, s.local("old"), kind, 0, options[kind]) != nil {
 				s.Skip("it needs a disk, and the right to mount", kind)
 			}
 			defer func() { s.must(unix.Unmount(s.local("old"), unix.MNT_DETACH)) }()
@@ -273,10 +274,10 @@ func TestAMappingInMemoryOrOnAnOverlayIsNoticedToo(t *testing.T) {
 	}
 }
 
-func (s studio) isInMemory() bool {
+func (s studio) lacksADisk() bool {
 	var fs unix.Statfs_t
 	s.must(unix.Statfs(s.dir, &fs))
-	return fs.Type == unix.TMPFS_MAGIC
+	return fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.OVERLAYFS_SUPER_MAGIC
 }
 
 func TestAFileIsComparedAgainWhileADirectWriteMayBeUnderWay(t *testing.T) {

@@ -154,7 +154,6 @@ func (j *Job) probe(ctx context.Context, from, to *node) (same bool, err error) 
 	// A job that is ended must still take the name away.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 	defer cancel()
-	j.gateways.probed.Store(to.id(), nil)
 	f := &folder{to: to}
 	defer j.undoProbe(ctx, f)
 	for range mostTries {
@@ -165,6 +164,7 @@ func (j *Job) probe(ctx context.Context, from, to *node) (same bool, err error) 
 		}); err != nil {
 			return false, err
 		}
+		j.gateways.probed.Store(to.id(), nil)
 		f.changed.Store(true)
 		found, unknown := j.bare.source.lookup(ctx, from, made.name)
 		err = j.unlocking(ctx, f, func() error { return j.target.remove(ctx, made) })

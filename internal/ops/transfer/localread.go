@@ -326,8 +326,8 @@ func (l *local) settle(fd int, file *node, age time.Duration) bool {
 		if file.Ctime == file.Mtime { // FAT, Samba and sshfs show the time that programs can put back for both.
 			return false
 		}
-	case unix.OVERLAYFS_SUPER_MAGIC: // Its pages are another file's, which only this call reaches.
-		return uninterrupted(func() error { return unix.Fdatasync(fd) }) == nil
+	case unix.OVERLAYFS_SUPER_MAGIC: // Its pages are another file's, and a volatile one passes no write-back on.
+		return false
 	}
 	return uninterrupted(func() error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) }) == nil
 }

@@ -180,8 +180,8 @@ func TestARepeatComparesAFileOnceForEachChange(t *testing.T) {
 				}
 			}
 		}
-		if s.isInMemory() {
-			s.Skip("an import vouches for no file of a tmpfs")
+		if s.lacksADisk() {
+			s.Skip("an import vouches for no file of a tmpfs or an overlay")
 		}
 		s.fill()
 		wantCompared(s.in, 0, 0)

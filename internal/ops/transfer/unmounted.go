@@ -40,6 +40,9 @@ func missingMounts(source *local) []string {
 	if cmp.Or(err1, err2, err3) != nil { // Many machines have no fstab, and checkNesting reports the others.
 		return nil
 	}
+	isMounted := func(point string) bool {
+		return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == point })
+	}
 	var missing []string
 	for line := range strings.Lines(string(table)) {
 		fields := strings.Fields(line)
@@ -47,7 +50,14 @@ func missingMounts(source *local) []string {
 			continue
 		}
 		point := filepath.Clean(strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`).Replace(fields[1]))
-		if point == "/" || slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == point }) {
+		if !filepath.IsAbs(point) || point == "/" || isMounted(point) {
+			continue
+		}
+		// A mount may not answer, so a path is followed to its end only if it is not one.
+		if point = filepath.Join(resolved(filepath.Dir(point)), filepath.Base(point)); !isMounted(point) {
+			point = resolved(point)
+		}
+		if isMounted(point) {
 			continue
 		}
 		if inside, _ := filepath.Rel(top, point); filepath.IsLocal(inside) {
@@ -57,6 +67,14 @@ func missingMounts(source *local) []string {
 		}
 	}
 	return missing
+}
+
+// resolved follows the symbolic links in as much of a path as exists.
+func resolved(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil || path == "/" {
+		return cmp.Or(target, path)
+	}
+	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
 }
 
 // whyMount returns why a folder's original, which is no mount now, should be one. It is empty if nothing says so.
@@ -86,14 +104,16 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 		return nil
 	}
 	why, had := j.whyMount(f.to), f.to.Original
+	// Neither sign is proof alone. A bare folder can be bound into a container, or have the number of the volume's root.
+	sameRoot := had == mountMark(f.from)
 	switch {
-	case j.isMount(f):
+	case j.isMount(f) && (why == "" || sameRoot || !j.lacksAllNames(ctx, f)):
 		j.markFolder(ctx, f, mountMark(f.from))
 		return nil
 	case j.isFormerMount(f.to):
 		j.markFolder(ctx, f, plainMark)
 		return nil
-	case had == mountMark(f.from): // It is the volume, which another machine or a snapshot need not show as a mount.
+	case sameRoot && !j.lacksAllNames(ctx, f): // It is the volume, which another machine or a snapshot need not show as a mount.
 		return nil
 	case why == "" && had != strangerMark && (had != 0 || !j.isStranger(ctx, f)):
 		f.from.mark = plainMark // It goes with the folder's attributes, and so costs no change.
@@ -109,7 +129,7 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 		return errUnmounted(f.to, why, fmt.Sprintf("cannot be compared with its copy (%v)", err))
 	} else if lacked != nil {
 		return errUnmounted(f.to, why, fmt.Sprintf("lacks %q", lacked.path()))
-	} else if compared {
+	} else if compared && len(j.excluded) == 0 { // It may lack what is excluded.
 		j.markFolder(ctx, f, plainMark)
 	}
 	return nil
@@ -136,9 +156,11 @@ func (j *Job) checkNoVolume(ctx context.Context, dir *node) error {
 // isStranger reports whether a folder has none of its copy's names, though it has not changed since the copy last did. A removal
 // would have moved its change time, whereas nothing moves that of a folder which a mount covers.
 func (j *Job) isStranger(ctx context.Context, f *folder) bool {
-	if f.made || f.from.Mtime == f.to.Mtime || f.from.Ctime > f.to.Ctime {
-		return false
-	}
+	return !f.made && f.from.Mtime != f.to.Mtime && f.from.Ctime <= f.to.Ctime && j.lacksAllNames(ctx, f)
+}
+
+// lacksAllNames reports whether a folder's copy has contents, and the folder none of their names.
+func (j *Job) lacksAllNames(ctx context.Context, f *folder) bool {
 	originals, err := j.source.list(ctx, new(*f.from))
 	if errors.Is(err, unix.EACCES) { // A list needs no right to read the folder.
 		return false

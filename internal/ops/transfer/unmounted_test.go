@@ -82,6 +82,33 @@ func TestAVolumeThatIsNoLongerAMountIsImportedAsUsual(t *testing.T) {
 	}
 }
 
+func TestABareFolderThatIsBoundDoesNotPassForItsVolume(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir show ../volume; touch ../volume/frame")
+		s.whileVolumeIsMounted(func() { s.in(plain) })
+		s.sh("mv ../volume ../real; mkdir ../volume")
+		s.whileVolumeIsMounted(s.wantVolumeKept)
+	})
+}
+
+func TestABareFolderWithTheNumberOfItsVolumesRootDoesNotPassForIt(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir show ../volume; touch ../volume/frame")
+		s.whileVolumeIsMounted(func() { s.in(plain) })
+		s.sh("mv ../volume/frame ..; rmdir show; mv ../volume show")
+		s.wantVolumeKept()
+	})
+}
+
+func TestAnImportThatExcludesAMissingMountsFilesKeepsItsMark(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir -p show/logs ../volume/logs; touch ../volume/frame")
+		s.whileVolumeIsMounted(func() { s.in(plain) })
+		s.in(transfer.Options{Exclude: []string{"frame"}})
+		s.wantVolumeKept()
+	})
+}
+
 func TestAStrayFileDoesNotPassForAMissingTop(t *testing.T) {
 	withStudio(t, withACLs, func(s studio) {
 		s.sh("mkdir show ../volume; touch show/stray ../volume/frame")
@@ -124,8 +151,8 @@ func TestAMountThatFstabListsKeepsItsCopy(t *testing.T) {
 	withStudio(t, withACLs, func(s studio) {
 		s.sh("mkdir 'new show' gone usb; touch 'new show/frame' gone/frame usb/frame")
 		s.in(plain)
-		s.sh("rm -r */frame gone")
-		table := "# TOP/usb is rare\n\nfiler:/a TOP/new\\040show nfs rw 0 0\nfiler:/b TOP/gone/ nfs\n/dev/sdz TOP/usb auto ro,noauto\n/dev/sdy none swap sw\n"
+		s.sh("rm -r */frame gone; ln -s old ../link")
+		table := "# TOP/usb is rare\n\nfiler:/a TOP/new\\040show nfs rw 0 0\nfiler:/b TOP/../link/gone/ nfs\n/dev/sdz TOP/usb auto ro,noauto\n/dev/sdy none swap sw\n"
 		s.must(os.WriteFile(s.local("fstab"), []byte(strings.ReplaceAll(table, "TOP", s.local("old"))), 0o644))
 		defer transfer.UseFstab(s.local("fstab"))()
 		if o := s.in(deleting, "gone", "new show"); o.Counts.Deleted.Load() != 1 {
