@@ -6,8 +6,10 @@
 
 **Cause.** The client told the owner of its lost write once, and the eviction refused that too. The refund of a scratch file and the news of a close were dropped in the same way.
 
-**Fix.** All three are repeated every 2 s while the nodes shut the client out. The lease is left to lapse, since a release that came first would say that nothing was lost.
+**Fix.** All three are repeated every 2 s while the nodes shut the client out. The loss is also told before any other call to that shard, and is kept in the mount's ledger until then.
 
-**Cost.** From the code: a goroutine for each such file during an eviction. Others can still rename the file for 2 s after the undo, or if the mount restarts before then. That is what is left of X9.
+**The first fix** only repeated it, and let the lease lapse. A second tester, a model, showed three faults. A job that ran again within those 2 s had its whole file marked, which was new. A restart of the mount forgot the loss. And the worker could not rename a file that another had rewritten, since it had been unable to ask for the short version. It now goes by the version of its last saved write.
 
-**Test.** In `fsclient`, `TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt` and `TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt`, both seen to fail without the fix. The news of a close has no test. The finder's script passes.
+**Cost.** From the code: a goroutine for each such file during an eviction, and a look at an empty table in each call. Others can still rename the file for 2 s after the undo. That is what is left of X9.
+
+**Test.** In `fsclient`, `TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt` and `TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt`, both seen to fail without the fix. So were `TestAFileThatIsRewrittenJustAfterAnEvictionCanBePublished` and `mount.TestASuccessorTellsOfTheWritesThatAnEvictionHasLost`. The news of a close has no test. Both finders' scripts pass.

@@ -67,6 +67,9 @@ func (c *Client) toOwner(ctx context.Context, shard ident.Shard, try func(ctx co
 		if err := c.testify(ctx, shard, addr); err != nil {
 			return err
 		}
+		if err := c.tellLosses(ctx, shard, addr); err != nil {
+			return err
+		}
 		err := try(ctx, addr)
 		if wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Garbled) {
 			if damaged++; damaged < corruptTries {

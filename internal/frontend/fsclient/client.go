@@ -70,6 +70,8 @@ type Options struct {
 	Trace func(Trace) (erase func())
 	// Debt is the same for a debt.
 	Debt func(Debt) (erase func())
+	// Loss is the same for a lost write that its owner has yet to hear of.
+	Loss func(fsop.WriteLease) (erase func())
 	// Draft, if set, makes the record in which such a process finds a draft. It must not block.
 	Draft func(Draft) DraftRecord
 	// Witnessing, if set, keeps the positions that the client has seen for such a process.
@@ -130,6 +132,7 @@ type Client struct {
 	refunds   refunds
 	making    making
 	closings  closings
+	losses    losses
 
 	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
@@ -199,7 +202,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.data.disk = diskcache.Open(opts.DiskCache, c.log)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
-	c.writeLeases.observer, c.trace, c.keepDebt = opts.WriteObserver, opts.Trace, opts.Debt
+	c.writeLeases.observer, c.trace, c.keepDebt, c.losses.keep = opts.WriteObserver, opts.Trace, opts.Debt, opts.Loss
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
 	c.drafts.init(&opts, c.closings.isWriting)
 	c.spaces.known, c.spaces.asking = map[ident.Project]knownSpace{}, map[ident.Ino]*spaceQuestion{}

@@ -2,6 +2,7 @@ package fsclient_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"syscall"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
 // evictWhile shuts both clients out for a few seconds, and returns once they have been back for a while.
@@ -53,17 +53,34 @@ func TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsRewrittenJustAfterAnEvictionCanBePublished(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f, host := p.create(ctx, "draft", nil), must(os.Hostname())
+		lease := must(f.LeaseUnsaved(ctx, root))
+		p.want(p.cluster.Admin().Evict(ctx, host), nil)
+		time.Sleep(time.Second)
+		_, err := lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("lost"))
+		p.want(err, syscall.EACCES)
+		p.want(lease.Release(ctx), nil)
+		p.want(p.cluster.Admin().Admit(ctx, host), nil)
+		for {
+			if _, err = f.Write(ctx, root, []byte("whole"), 0); !errors.Is(err, syscall.EACCES) {
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		p.want(err, nil)
+		time.Sleep(6 * time.Second)
+		p.want(p.b.Rename(ctx, root, fsop.Rename{Dir: ident.Root, Name: "draft", NewDir: ident.Root, NewName: "frame"}), nil)
+	})
+}
+
 func TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
-		show := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "show", Mode: syscall.S_IFDIR | 0o755}))
-		projects := must(p.cluster.Admin().Projects(ctx))
-		defer projects.Close()
-		must(projects.Create(ctx, "/show", func(project.Usage) {}))
-		scratch := p.a.Open(must(p.a.Create(ctx, root, fsop.Create{Dir: show.Ino, Mode: syscall.S_IFREG, Unnamed: true})).Ino)
-		must(scratch.Write(ctx, root, []byte("bytes"), 0))
+		scratch, used := p.chargedScratchFile(ctx)
 		p.evictWhile(ctx, scratch.Close)
-		if used := must(projects.Find(ctx, "/show")).Bytes; used != 0 {
-			p.Errorf("the empty project is charged for %d bytes", used)
+		if used() != 0 {
+			p.Errorf("the empty project is charged for %d bytes", used())
 		}
 	})
 }

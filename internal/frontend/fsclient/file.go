@@ -60,8 +60,18 @@ type File struct {
 // Open needs no message and checks nothing.
 func (c *Client) Open(ino ident.Ino) *File { return c.open(ino, 0, nil) }
 
+// Hold keeps a removed inode from being purged until release is called. Unlike an open File, it delays no refund.
+func (c *Client) Hold(ino ident.Ino) (release func()) {
+	c.opened.count(ino, 0, 1)
+	return func() {
+		if c.opened.count(ino, 0, -1) { // a write has been answered after its file's close
+			c.refund(ino)
+		}
+	}
+}
+
 func (c *Client) open(ino ident.Ino, id uint64, save func(Holding)) *File {
-	c.opened.count(ino, 1)
+	c.opened.count(ino, 1, 0)
 	f := &File{client: c, ino: ino, id: id, save: save}
 	f.under.Store(c.locks.tenure(ino))
 	c.files.Store(f, nil)
@@ -79,7 +89,7 @@ func (f *File) Close() {
 	}
 	f.client.files.Delete(f)
 	f.giveUpMaking()
-	if f.client.opened.count(f.ino, -1) {
+	if f.client.opened.count(f.ino, -1, 0) {
 		f.client.refund(f.ino)
 	}
 	f.client.forecast.closed(f.ino)
@@ -99,26 +109,29 @@ type openFiles [openStripes]struct {
 }
 
 type openings struct {
-	count   int
-	aged    bool // it was open at the last look too
-	charged bool // it has grown here without a name
+	files, holds int
+	aged         bool // it was open at the last look too
+	charged      bool // it has grown here without a name
 }
 
 // count reports whether it has counted the last close of a charged file.
-func (o *openFiles) count(ino ident.Ino, change int) bool {
+func (o *openFiles) count(ino ident.Ino, files, holds int) (refund bool) {
 	stripe := bucketOf(o[:], uint64(ino))
 	stripe.mu.Lock()
 	defer stripe.mu.Unlock()
 	open := stripe.inodes[ino]
-	if open.count += change; open.count == 0 {
+	if open.files, open.holds = open.files+files, open.holds+holds; open.files == 0 {
+		refund, open.charged = open.charged, false
+	}
+	if open.files == 0 && open.holds == 0 {
 		delete(stripe.inodes, ino)
-		return open.charged
+		return refund
 	}
 	if stripe.inodes == nil {
 		stripe.inodes = map[ident.Ino]openings{}
 	}
 	stripe.inodes[ino] = open
-	return false
+	return refund
 }
 
 // aged returns the inodes that have stayed open since its last call.
@@ -130,7 +143,8 @@ func (o *openFiles) aged() (inodes []ident.Ino) {
 			if open.aged {
 				inodes = append(inodes, ino)
 			}
-			stripe.inodes[ino] = openings{open.count, true, open.charged}
+			open.aged = true
+			stripe.inodes[ino] = open
 		}
 		stripe.mu.Unlock()
 	}

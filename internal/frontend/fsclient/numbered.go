@@ -41,21 +41,15 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 		err = syscall.EIO
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) && level.Pleas.Open(l.client.Level()) {
-		if c := l.client; errors.Is(l.tellOfLoss(ctx), syscall.EACCES) && !l.lossUntold.Swap(true) {
-			c.spawn(func() { c.untilAdmitted(func() error { return l.tellOfLoss(c.life) }) })
+		// The mark counts as a write, so the client tells of it again if a salvage loses it.
+		if mark, untold := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name); untold == nil && mark.Version != 0 {
+			l.client.drafts.wrote(*mark)
+		} else if untold == nil {
+			l.superseded.Store(true)
+		} else if errors.Is(untold, syscall.EACCES) {
+			l.client.OweLoss(l.name)
 		}
 	}
 	l.client.forecast.wrote(l.name.Ino, result.Attr.Size)
 	return result.Attr, err
-}
-
-// tellOfLoss has the file marked as short. The mark counts as a write, so the client tells of it again if a salvage loses it.
-func (l *WriteLease) tellOfLoss(ctx context.Context) error {
-	mark, err := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name)
-	if err == nil && mark.Version != 0 {
-		l.client.drafts.wrote(*mark)
-	} else if err == nil {
-		l.superseded.Store(true)
-	}
-	return err
 }

@@ -66,7 +66,6 @@ type WriteLease struct {
 	progressed  atomic.Int64 // the clock.Instant of the recall, or of the last sign that the holder is not at fault
 
 	superseded atomic.Bool
-	lossUntold atomic.Bool // a write was lost while the nodes shut the client out
 }
 
 // writeLeases has at most one lease for each inode, from when it is asked for until it is closed.
@@ -260,7 +259,7 @@ func (l *WriteLease) run(mayHaveUnsaved bool) {
 			l.recall()
 		}
 		<-l.released.Done()
-		if l.until.Store(0); !closed && !l.lossUntold.Load() { // A release would say that nothing is lost.
+		if l.until.Store(0); !closed {
 			release := fsop.ReleaseWrites
 			if l.abandoned.Load() {
 				release = fsop.AbandonWrites

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -24,9 +23,9 @@ const (
 
 // sweptFile is what the last sweep saw of a node.
 type sweptFile struct {
-	lookups uint64         // by a name
-	pruned  bool           // the kernel has been asked to forget it since its last look-up
-	held    *fsclient.File // or nil
+	lookups uint64 // by a name
+	pruned  bool   // the kernel has been asked to forget it since its last look-up
+	release func() // nil unless it is held
 }
 
 // holdFiles runs for the life of the mount.
@@ -38,8 +37,8 @@ func (fs *fileSystem) holdFiles() {
 		for n, now := range files {
 			last, known := before[n]
 			unused := known && last.lookups == now.lookups
-			if now.held = last.held; now.held == nil && (special[n] || unused && last.pruned) {
-				now.held = fs.client.Open(n.ino)
+			if now.release = last.release; now.release == nil && (special[n] || unused && last.pruned) {
+				now.release = fs.client.Hold(n.ino)
 			}
 			if files[n] = now; unused {
 				idle = append(idle, n)
@@ -47,8 +46,8 @@ func (fs *fileSystem) holdFiles() {
 			delete(before, n)
 		}
 		for _, forgotten := range before {
-			if forgotten.held != nil {
-				forgotten.held.Close()
+			if forgotten.release != nil {
+				forgotten.release()
 			}
 		}
 		before = files
@@ -62,7 +61,7 @@ func (fs *fileSystem) holdFiles() {
 				break
 			}
 			for _, n := range batch {
-				files[n] = sweptFile{lookups: files[n].lookups, pruned: true, held: files[n].held}
+				files[n] = sweptFile{lookups: files[n].lookups, pruned: true, release: files[n].release}
 			}
 		}
 	}
@@ -77,7 +76,7 @@ func (fs *fileSystem) holdInherited() map[*node]sweptFile {
 	canPrune := fs.conn.Prune(nil) == nil
 	for n, file := range files {
 		if canPrune || special[n] {
-			file.held = fs.client.Open(n.ino)
+			file.release = fs.client.Hold(n.ino)
 			files[n] = file
 		}
 	}

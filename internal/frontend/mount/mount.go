@@ -85,6 +85,7 @@ func Serve(ctx context.Context, opts Options) (err error) {
 	opts.Client.Observer, opts.Client.WriteObserver, opts.Client.Clock = fs, fs, leaseClock
 	opts.Client.LetGo, opts.Client.Life = fs.letGo, fs.state.life()
 	opts.Client.Trace, opts.Client.Debt, opts.Client.Draft = fs.state.trace, fs.state.owe, fs.state.keepDraft
+	opts.Client.Loss = fs.state.keepLoss
 	opts.Client.Witnessing = fs.state.witnessing()
 	attach := fs.mount
 	if fs.state.Inherited() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -197,7 +198,8 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 		n.mu.Lock()
 	}
 	shortAt := u.SavedAt
-	if err != nil && !u.Short && (shortAt == 0 || !lease.Superseded()) {
+	// An evicted mount cannot ask. If the version is later after all, the owner has marked the file before it says so.
+	if err != nil && !u.Short && (shortAt == 0 || !lease.Superseded() && !errors.Is(err, unix.EACCES)) {
 		n.mu.Unlock()
 		shortAt = s.dataVersion(ctx, n)
 		n.mu.Lock()
@@ -353,6 +355,10 @@ func (s *saver) prepareMove(ctx context.Context, at place, into *node) error {
 // write leases are adopted, since a recall must find the runs.
 func (s *saver) inherit() (files []*node) {
 	state := s.fs.state
+	for record, lease := range maps.Collect(lossRecords.All(state.ledger)) {
+		s.fs.client.OweLoss(lease)
+		record.Delete()
+	}
 	for record, saved := range unsavedRecords.All(state.ledger) {
 		n := s.fs.node(saved.Node)
 		if saved.VersionsAfter != saved.Last {

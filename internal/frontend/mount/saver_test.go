@@ -250,6 +250,35 @@ func TestAFileThatWasRewrittenBeforeASuccessorLearntOfALossIsRenamed(t *testing.
 	wantError(t, b.rename("short", "short.exr"), unix.EIO)
 }
 
+func TestASuccessorTellsOfTheWritesThatAnEvictionHasLost(t *testing.T) {
+	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	operator, err := cluster.Admin(t.Context())
+	host, unnamed := os.Hostname()
+	must(t, errors.Join(err, unnamed))
+	defer operator.Client.Close()
+	worker := fmt.Sprint(host, ":", b.server) // Its successor has another name, and so is let in.
+	frame, short := b.startFrame("frame", os.O_WRONLY), b.startFrame("short", os.O_WRONLY)
+	release := b.holdSaves()
+	add(t, frame, "lost")
+	add(t, short, "lost")
+	must(t, operator.Evict(t.Context(), worker))
+	for _, err := b.statFresh(); !errors.Is(err, unix.EACCES); _, err = b.statFresh() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	release()
+	wantError(t, frame.Close(), unix.EIO)
+	wantError(t, short.Close(), unix.EIO)
+	a.write("frame", "again")
+	b.crash()
+	must(t, operator.Admit(t.Context(), worker))
+	b.wantContent("short", "ab")
+	wantError(t, a.rename("short", "short.exr"), unix.EIO)
+	must(t, b.rename("frame", "frame.exr"))
+}
+
+// statFresh asks for a name that no cache knows.
+func (f folder) statFresh() (os.FileInfo, error) { return os.Stat(f.path(fmt.Sprint(rand.Uint64()))) }
+
 func TestAFileThatWasRewrittenBeforeALossWasKnownIsRenamedBeforeFinalizing(t *testing.T) {
 	knownbug.Open(t, "F33", "the rename's error is rename")
 	a, b := beforeFinalizing(t, level.Previous, "plain", mount.RuleSaveAtOnce, mount.RulePromptSaves)

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // RuleAwaitUnsaved is what makes a write that has returned show on its own mount, and a close mean that it is saved.
@@ -18,6 +19,8 @@ var RuleAwaitUnsaved = rule.Declare("a call waits for its file's unsaved writes"
 const (
 	unsavedRecords ledger.Kind[unsavedRecord] = 41
 	runRecords     ledger.Kind[runRecord]     = 42
+	// lossRecords has the leases whose lost writes their owners have yet to hear of.
+	lossRecords ledger.Kind[fsop.WriteLease] = 44
 
 	// These bound one file's runs, and so the time that a reader waits for them.
 	mostRuns, mostRunBytes = 64, 8 << 20
@@ -40,6 +43,10 @@ type unsavedRecord struct {
 	ShortAt ident.Pos
 	// SavedAt is the version of the bytes after this mount's last change. It is zero unless the owner would note a break of the lease.
 	SavedAt ident.Pos
+}
+
+func (s *State) keepLoss(l fsop.WriteLease) (erase func()) {
+	return lossRecords.Add(s.ledger, l).Delete
 }
 
 // requestTag is the end of a request's number. It leaves room for a length in the same word.

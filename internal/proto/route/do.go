@@ -76,6 +76,9 @@ func Call[Req, Resp any](ctx context.Context, r *Router, c *wire.Client, method 
 	return reply, err
 }
 
+// IsAnswer reports whether Do would return an error, and not try again.
+func IsAnswer(err error) bool { return retryable(err) == nil }
+
 // retryable returns nil if err is an answer.
 func retryable(err error) *wire.Error {
 	if err == nil {
