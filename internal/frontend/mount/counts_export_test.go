@@ -13,6 +13,9 @@ import (
 // timeout, so the counts do not depend on time.
 const CountsXattr = "user.counts"
 
+// SettlesWithin is how long the mount takes to ask for its lasting leases on a file that has been opened.
+const SettlesWithin = (settledWatches + 1) * watchEvery
+
 func init() {
 	var requests atomic.Uint64
 	for op, handle := range operations {

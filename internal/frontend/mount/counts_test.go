@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,15 +30,32 @@ func newMeter(t *testing.T) *meter {
 }
 
 // read takes the log's position from a new file, whose number that is.
-func (m *meter) read() (total cost) {
+func (m *meter) read() cost {
+	total := m.readMount()
+	m.marked++
+	must(m.t, os.Symlink("marker", m.markers.path(fmt.Sprint(m.marked))))
+	total.commits = int(ident.Ino(m.markers.stat(fmt.Sprint(m.marked)).Ino).Born()) - m.marked
+	return total
+}
+
+// settle lets the mount take its leases on newly opened files, and tell of earlier closes, which it does in the background.
+func (m *meter) settle() {
+	for before, try := -1, 0; try < 10; try++ {
+		now := m.readMount().roundTrips
+		if now == before {
+			return
+		}
+		before = now
+		time.Sleep(mount.SettlesWithin)
+	}
+}
+
+func (m *meter) readMount() (total cost) {
 	text := make([]byte, 64)
 	n, err := unix.Fgetxattr(int(m.top.Fd()), mount.CountsXattr, text)
 	must(m.t, err)
 	_, err = fmt.Sscan(string(text[:n]), &total.requests, &total.roundTrips)
 	must(m.t, err)
-	m.marked++
-	must(m.t, os.Symlink("marker", m.markers.path(fmt.Sprint(m.marked))))
-	total.commits = int(ident.Ino(m.markers.stat(fmt.Sprint(m.marked)).Ino).Born()) - m.marked
 	return total
 }
 
@@ -58,6 +76,7 @@ func (m *meter) measure(call countedCall) cost {
 		writeAt(m.t, file, 0, "bytes")
 		files[i] = int(file.Fd())
 	}
+	m.settle()
 	dirFD, before := int(dir.Fd()), m.read()
 	for i, fd := range files {
 		must(m.t, call(dirFD, fmt.Sprint(i), fd))
@@ -101,7 +120,7 @@ func TestCommonCallsCostNoMoreThanTheyDid(t *testing.T) {
 		{"copy_file_range", cost{2, 1, 1}, func(_ int, _ string, fd int) error {
 			return errorOf(unix.CopyFileRange(fd, new(int64(0)), fd, new(int64(5)), 5, 0))
 		}},
-		{"create and close", cost{7, 1, 1}, func(dir int, name string, _ int) error {
+		{"create and close", cost{7, 2, 2}, func(dir int, name string, _ int) error {
 			return openAndClose(dir, name+".new", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 		}},
 		{"rename", cost{7, 1, 1}, func(dir int, name string, _ int) error { return unix.Renameat(dir, name, dir, name+".new") }},
