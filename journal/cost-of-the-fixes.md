@@ -70,3 +70,18 @@ We then ran `shoal bench lone` and the short night on 0.4.0 and on 674309e1, alt
 
 A lone write takes 29 to 63% longer. The night's waits follow the host's load in both builds, so these runs cannot tell the two apart. The slowest run of each left about 40 tasks unfinished.
 Two of the three shrinks took longer, and [a lighter night](leads-stalls.md) did not repeat that.
+
+## With the promised close
+
+The same commands then ran on 0.4.0 and on 19a1b5ce, which also has [O71](bugs/O71-a-forgotten-write-is-published.md)'s record of each close. Every run held every gate.
+
+| Figure, in each run | 0.4.0 | 19a1b5ce |
+| --- | --- | --- |
+| A lone write of 4 KiB, median in ms | 1.09, 1.20, 1.06 | 1.48, 1.33, 1.30 |
+| Tasks per CPU-second | 0.80, 0.84, 0.83 | 0.50, 0.70, 0.74 |
+| A task's wait when steady, p99 in s | 4.17, 2.88, 2.58 | 6.89, 4.14, 3.76 |
+| The same while growing | 5.42, 3.78, 2.90 | 17.7, 5.05, 4.08 |
+| The same while shrinking | 3.19, 2.44, 2.40 | 17.1, 4.95, 3.97 |
+| The machine's wait for its host's processors, in s | 43, 10, 19 | 252, 25, 10 |
+
+In the two pairs on a quiet host, a lone write took 11 and 23% longer, a task 13 and 20% more processor time, and the steady p99 about 45% longer. The first run of 19a1b5ce met a busy host.

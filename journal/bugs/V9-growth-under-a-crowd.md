@@ -22,3 +22,9 @@ Under such a crowd, new nodes take their share up to 45 s later.
 ## Tests
 
 `planner.TestAJoinerWaitsForACrowdThatIsStillGettingThrough`.
+
+## At the edge of the cores
+
+The case was repeated on a busy machine, whose cores were slower. At its 60 tasks a second the nodes' two cores were 90 to 94% busy before the growth, and kept up only 53. All three runs failed, with calls of 15 s and more.
+The joiners' greetings took a quarter of those cores, so the backlog of tasks could only grow. The joiners had not been admitted when a profiled run ended.
+At 40 tasks a second the cores were 79% busy, as in the finder's runs. The longest call then took 5.7 s, and 14.0 s with 0.4.0, in one run of each.
