@@ -46,3 +46,5 @@ We logged the requests of callers outside the PID namespace on Linux 7.3. A disk
 
 The last two rows differ only by one GETXATTR before those, which any program may send.
 `TestRootsUnseenFallocateKeepsTheSetIDBits` and `TestAnUnseenChownThatIsRefusedKeepsCapabilities` are marked as expected to fail.
+
+A tester, a model, then found that the refusal also meets an unseen caller that has `CAP_FOWNER`, whom a disk lets through. A request does not carry that capability, so we tried no fix. `TestAnUnseenChownWithCapFownerSucceeds` is marked as expected to fail.
