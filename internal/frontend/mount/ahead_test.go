@@ -186,3 +186,32 @@ func TestALinkedWriteEndsBesideItsThreadsAppendOfTheSameBytes(t *testing.T) {
 		wantEqual(t, "the write's bytes", readAt(t, a.open("file", os.O_RDONLY), int64(round)<<22, 4), "ssss")
 	}
 }
+
+func TestAReplayedAsynchronousWriteIsNotTakenForItsThreadsAppend(t *testing.T) {
+	needAsync(t)
+	a, b := withKeeper(t, mount.RulePromptPieces, mount.RulePromptReplies)
+	a.write("file", string(block('-', 4096)))
+	file, record := b.open("file", os.O_WRONLY|unix.O_DIRECT), block('r', 4096)
+	add := func(data []byte) error {
+		return errorOf(unix.Pwritev2(int(file.Fd()), [][]byte{data}, 0, unix.RWF_APPEND))
+	}
+	const step = 30 * time.Millisecond
+	submitted, ended := make(chan struct{}), make(chan error, 2)
+	go func() {
+		ended <- onOwnThread(func() error {
+			await, err := submitAIO(asyncCall{fd: file.Fd(), buffer: record})
+			if close(submitted); err != nil {
+				return err
+			}
+			time.Sleep(step) // The other append then has the inode's lock.
+			return errors.Join(add(record), errorOf(await()))
+		})
+	}()
+	<-submitted
+	go func() { ended <- add(block('o', 4096)) }()
+	time.Sleep(2 * step)
+	b.crash()
+	must(t, errors.Join(<-ended, <-ended))
+	a.wantBytesAt("file", 0, record)
+	wantEqual(t, "the size", a.stat("file").Size, 3*4096)
+}

@@ -223,14 +223,15 @@ func (r *Request) IsFollowed() bool {
 		// this and has had a signal, but then the kernel says so, if perhaps to a predecessor.
 		if r.wasInterrupted() {
 			return false
-		} else if asleep := r.Thread().SleepsLightly(); asleep || r.replayed {
-			if looks++; looks > mostLooks || asleep && !r.conn.hasQueued() {
+		} else if r.Thread().SleepsLightly() {
+			if looks++; looks > mostLooks || !r.conn.hasQueued() {
 				break
 			}
 		} else if _, err := r.Thread().Call(r.ctx); err != nil {
 			return true // it has left its call
-		} else if deep++; deep > mostLooks && !r.wasInterrupted() {
-			return true // It has yet to send its write, or its call is over and it makes a linked one of io_uring.
+		} else if deep++; deep > mostLooks {
+			// Without a signal, it has yet to send its write, or its call is over and it makes a linked one of io_uring.
+			return r.conn.askForInterrupt(r.Unique) != nil
 		}
 	}
 	_ = r.conn.awaitArrivals(r.ctx) // the write then fails too

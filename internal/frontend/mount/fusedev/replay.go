@@ -79,17 +79,25 @@ func (c *Conn) Inherited() (notes []*[NotesSize]byte) {
 	return notes
 }
 
+const interruptBit = 1
+
 // awaitsReply asks the kernel whether it has handed over all of a request, and has had no reply. The question is an answer
 // to an interrupt: "try again". If there was one, the kernel thus repeats it for this process.
 func (c *Conn) awaitsReply(unique uint64) bool {
-	const interruptBit = 1
 	if unique == 0 || unique&interruptBit != 0 {
 		return false
 	}
+	err := c.askForInterrupt(unique)
+	return err == nil || errors.Is(err, unix.EINVAL)
+}
+
+// askForInterrupt has the kernel repeat its notice of a signal. It fails with EINVAL if the request has had none (queue_interrupt in
+// fs/fuse/dev.c), and with ENOENT if that is over.
+func (c *Conn) askForInterrupt(unique uint64) error {
 	question := fuse.OutHeader{Status: -int32(unix.EAGAIN), Unique: unique | interruptBit}
 	question.Length = uint32(len(Bytes(&question)))
 	_, err := unix.Write(c.fd, Bytes(&question))
-	return err == nil || errors.Is(err, unix.EINVAL)
+	return err
 }
 
 func (c *Conn) inherit(cell int64) *Request {
