@@ -142,12 +142,7 @@ func TestAnUnseenChownWithCapFownerSucceeds(t *testing.T) {
 	a, b := inNewFolder(t, startMount(t), startBoxed(t))
 	a.write("file", "")
 	must(t, unix.Chmod(a.path("file"), 0o6755))
-	must(t, as(present, present, nil, func() error {
-		header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
-		err := unix.Capget(&header, &sets[0])
-		sets[0].Effective = 1 << unix.CAP_FOWNER
-		return errors.Join(err, unix.Capset(&header, &sets[0]), unix.Chown(b.path("file"), -1, -1))
-	}))
+	must(t, asContainerRoot(func() error { return unix.Chown(b.path("file"), -1, -1) }))
 }
 
 func TestRootsUnseenFallocateKeepsTheSetIDBits(t *testing.T) {
