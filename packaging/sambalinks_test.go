@@ -5,11 +5,13 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // forgetsLinks reports whether this Samba puts a target's path in the place of its link's.
@@ -242,4 +244,97 @@ func TestSambaRemovesAStreamOfAFileThatIsViewedThroughALink(t *testing.T) {
 	must(t, errors.Join(f.writeAt(string(pack(little, []byte("AFP\x00\x00\x00\x01\x00"), [8]byte{}, []byte("TEXT"), [40]byte{})), 0), f.close()))
 	_, err = unix.Getxattr(worker.path("pub/v3"), finderInfo, nil)
 	must(t, errors.Join(err, artist.remove("pub/v3"), worker.lacks("pub/v3")))
+}
+
+// removeThrough follows a link and asks for a removal, whatever Samba answers.
+func (c *smbConn) removeThrough(link string, access uint32) {
+	if f, err := c.create(link, access, smbExisting, 0); err == nil {
+		_, _ = f.set(smbDisposition, []byte{1}), f.close()
+	}
+}
+
+func TestSambaSparesTheTargetOfALinkThatAHardLinkReplaces(t *testing.T) {
+	const hardLink = 11
+	worker, gateway := withGateway(t)
+	artist, other := gateway.on.connectSMB(), gateway.on.connectSMB()
+	must(t, errors.Join(os.Mkdir(worker.path("pub"), 0o755), worker.write("plain", "old"), worker.write("x", "other")))
+	linkAt := func(name string) error {
+		f := artist.open("x", smbAll)
+		return errors.Join(f.set(hardLink, pack(little, byte(1), [15]byte{}, uint32(len(wide(name))), wide(name))), f.close())
+	}
+	for link, target := range map[string]string{"latest": "pub/v3", "final": "v3"} { // Samba takes fewer steps at the top.
+		must(t, errors.Join(worker.write(target, "texture"), os.Symlink(target, worker.path(link))))
+		viewer := other.open(target, smbAttributes)
+		t.Log("beside a viewer, the link and the last close gave", linkAt(link), viewer.close())
+		must(t, worker.holds(target, "texture"))
+		t.Log("the link gave", linkAt(link))
+		must(t, worker.holds(target, "texture"))
+	}
+	must(t, errors.Join(linkAt("plain"), worker.holds("plain", "other")))
+}
+
+// withLinksToRemove has a user's client, a link latest to the file v3, and a link next to the empty folder v4.
+func withLinksToRemove(t *testing.T) (worker folder, artist *smbConn, crash func(int) error) {
+	need(t, "smbd", "smbpasswd", "smbclient")
+	if !forgetsLinks(t) {
+		t.Skip("this Samba removes the link itself")
+	}
+	cluster, m := devtest.Start(t, devcluster.Options{Mounts: 2}), newMachine(t, strings.NewReplacer("guest account = root", "guest account = nobody"))
+	worker = folder(cluster.Mounts()[0])
+	must(t, errors.Join(os.Chmod(worker.path("."), 0o777), worker.write("v3", "texture"), os.Mkdir(worker.path("v4"), 0o755)))
+	must(t, errors.Join(os.Symlink("v3", worker.path("latest")), os.Symlink("v4", worker.path("next"))))
+	m.startSamba(cluster.Mounts()[1])
+	return worker, m.connectSMB(), func(int) error { return cluster.Fault(t.Context(), devcluster.Crash, "mount-1") }
+}
+
+func TestSambaSparesTheTargetOfAHandleThatOutlastsItsMountsProcess(t *testing.T) {
+	worker, artist, crash := withLinksToRemove(t)
+	must(t, os.Chmod(worker.path("v3"), 0))
+	for link, target := range map[string]string{"latest": "v3", "next": "v4"} {
+		f := artist.follow(link, smbWhateverIsAllowed)
+		must(t, crash(0))
+		t.Log("the removal gave", f.set(smbDisposition, []byte{1}), f.close())
+		if worker.lacks(target) == nil {
+			t.Error(target, "has been removed")
+		}
+	}
+}
+
+func TestSambaSparesALinksTargetIfItsMountCrashesDuringTheOpen(t *testing.T) {
+	worker, artist, crash := withLinksToRemove(t)
+	beside(t, 12, func(i int) error {
+		time.Sleep(100 * time.Millisecond)
+		return crash(i)
+	}, func() error {
+		artist.removeThrough("latest", smbDelete)
+		_, err := os.Stat(worker.path("v3"))
+		return err
+	})
+}
+
+func TestSambaSparesALinksTargetWhoseModeChangesDuringTheOpen(t *testing.T) {
+	worker, artist, _ := withLinksToRemove(t)
+	beside(t, 1000, func(i int) error {
+		time.Sleep(time.Millisecond)
+		return os.Chmod(worker.path("v3"), []os.FileMode{0o644, 0, 0o777, 0o666}[i%4])
+	}, func() error {
+		artist.removeThrough("latest", smbWhateverIsAllowed)
+		artist.removeThrough("latest", smbEveryRight)
+		_, err := os.Stat(worker.path("v3"))
+		return err
+	})
+}
+
+func TestSambaAllowsWhatRemovesNothingThroughALink(t *testing.T) {
+	knownbug.Open(t, "H38", "refused beside a link")
+	worker, artist, _ := withLinksToRemove(t)
+	must(t, errors.Join(os.Mkdir(worker.path("other"), 0o755), worker.write("other/v3", "script"), os.Chmod(worker.path("other/v3"), 0o777)))
+	artist.open("latest", smbAttributes)
+	if _, err := artist.tryOpen("other/v3", smbAll&^smbDelete); err != nil {
+		t.Error("a write is refused beside a link:", err)
+	}
+	artist.follow("next", smbRead)
+	if err := artist.open("v4", smbWhateverIsAllowed).set(smbDisposition, []byte{1}); err != nil {
+		t.Error("a folder's removal is refused beside a link:", err)
+	}
 }

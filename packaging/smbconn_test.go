@@ -64,7 +64,7 @@ const (
 
 	smbExisting, smbNew, smbAnyway, smbOverwritten, smbNoFollow uint32 = 1, 2, 3, 5, 0x200000
 
-	smbWhateverIsAllowed, smbEveryRight uint32 = 0x2000000, 0x10000000
+	smbAttributes, smbWhateverIsAllowed, smbEveryRight uint32 = 0x80, 0x2000000, 0x10000000
 
 	smbHeader, smbDisposition = 64, 13
 )

@@ -35,7 +35,8 @@ The tests' clients also all had one GUID, so Samba gave them one process, and no
 
 **Cost.** An open through a link that asks for all rights is refused, even if it would only have read. Root cannot open a file for reading and writing through a link, and nobody can do so if it has an execute bit.
 A workstation that has a folder open through a link cannot rename it. If the folder is empty, that workstation cannot remove it with all rights, or list it with `SMB2_REOPEN`.
-The signs are not in the ledger, so a mount that restarts in the middle of an open leaves that one unguarded. An open by Samba no longer visits the mount's list of threads. None of this was timed.
+An open by Samba no longer visits the mount's list of threads. None of this was timed.
+A tester then found three ways round this fix, which are mended: [a hard link](H35-a-hard-link-onto-a-link-replaces-its-target.md), [a restart](H36-a-restart-lets-samba-remove-a-links-target.md) and [a chmod](H37-a-chmod-lets-samba-remove-a-links-target.md). Its false refusals are [H38](H38-samba-is-refused-beside-an-open-link.md).
 
 **Tests.** `packaging.TestSambaSparesALinksTargetThatAnotherClientMayRemove` tries three kinds of rights, as root and as a user, on files of four modes and on a folder. Eleven of its 21 cases failed with the first fix.
 So did `TestSambaRemovesAFileAfterALookThroughALink` and `TestSambaRemovesAStreamOfAFileThatIsViewedThroughALink`. `TestSambaRemovesALinkAndNotItsTarget`, `TestSambaSparesALinksTargetThatIsAlsoOpenByItsName` and `TestSambaRenamesAndRemovesAFileThatIsViewedThroughALink` failed before either fix.

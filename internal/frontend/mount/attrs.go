@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -43,6 +44,7 @@ const (
 type attrCache struct {
 	inode      fsop.Inode     // as last reported
 	lease      fsclient.Lease // on inode
+	rightsAt   ident.Pos      // the first version that was reported with the present mode, owners and ACL, or zero
 	attrExpiry clock.Instant  // after it, the kernel asks again
 	expiring   bool           // it is among the expiries
 	attrHot    clock.Instant  // until it, there are no timeouts
@@ -109,6 +111,9 @@ func (fs *fileSystem) dropAttr(n *node) {
 // noteAttr records attributes, unless newer ones are known. It needs n.mu.
 func (n *node) noteAttr(attr *fsop.Attr) {
 	if attr.Version > n.inode.Version {
+		if old := &n.inode; old.Mode != attr.Mode || old.UID != attr.UID || old.GID != attr.GID || old.ACL != attr.ACL {
+			n.rightsAt = attr.Version
+		}
 		n.inode, n.lease = fsop.Inode{Attr: *attr}, fsclient.Lease{}
 		n.immutableAt.Store(uint64(attr.ImmutableAt))
 	}
@@ -237,6 +242,12 @@ func (n *node) lastAttr() fsop.Attr {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.inode.Attr
+}
+
+func (n *node) rightsChangedAt() ident.Pos {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.rightsAt
 }
 
 // hotDir returns the last attributes of a directory that is changing, so that fresh ones would cost a message.

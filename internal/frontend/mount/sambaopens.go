@@ -6,6 +6,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -14,61 +15,117 @@ import (
 // which handle has asked. So a handle that Samba has come to through a symbolic link never gets that far, and every removal
 // that does is meant for the name that it has. This file knows each way in which a client can get the right to remove.
 
-const dosAttributes = "user.DOSATTRIB"
+const (
+	dosAttributes = "user.DOSATTRIB"
+
+	sambaOpenRecords ledger.Kind[sambaOpenRecord] = 61
+)
 
 // sambaOpen is what a process has done to a file since it last looked that up.
 type sambaOpen struct {
+	version  ident.Pos // of the file at the look-up
+	lastRead uint64    // the request that last read the DOS attributes, which counts once even if it is replayed
+	before   int32     // the fewest descriptors that the file has had on the way from the link, if misled
+	dosReads int32
 	followed bool // it has just read a link that may lead there
 	misled   bool // and still has that open
-	again    bool // it has looked more than once, and done nothing else
-	before   int  // the fewest descriptors that the file had at any of those, if misled
+	again    bool // it has looked more than once, as before an open for removal
 	examined bool // it has read or listed extended attributes
-	dosReads int
+	opened   bool // it has been allowed an OPEN
+}
+
+type sambaOpenRecord struct {
+	Thread thread.ID
+	Ino    ident.Ino
+	Open   sambaOpen
+}
+
+// keptOpen outlasts the mount's process if a link may have led to the file.
+type keptOpen struct {
+	sambaOpen
+	walk   int                             // routes.walks at the look-up
+	record *ledger.Record[sambaOpenRecord] // nil unless it does
 }
 
 // beginOpen follows each look-up. It needs rs.mu.
-func (rs *routes) beginOpen(ino ident.Ino, o sambaOpen, open func() []thread.OpenFile) {
+func (rs *routes) beginOpen(l *ledger.Ledger, next sambaOpenRecord, open func() []thread.OpenFile) {
+	o, earlier := &next.Open, rs.opening[next.Ino]
 	if o.misled {
-		o.before = len(descriptorsOf(open(), ino))
-		if earlier := rs.opening[ino]; earlier.misled && !earlier.examined {
+		o.before = int32(len(descriptorsOf(open(), next.Ino)))
+		// To replace a file with a hard link, Samba reads its DOS attributes, and only then opens it for removal (unlink_internals).
+		mayReplace := earlier.walk == rs.walks && earlier.dosReads == 1 && !earlier.opened
+		if earlier.misled && (!earlier.examined || mayReplace) {
 			o.again, o.before = true, min(o.before, earlier.before)
 		}
 	}
-	if rs.opening == nil {
-		rs.opening = map[ident.Ino]sambaOpen{}
+	var record *ledger.Record[sambaOpenRecord]
+	if o.misled || o.followed {
+		if record = earlier.record; record == nil {
+			record = sambaOpenRecords.Add(l, next)
+		}
+	} else {
+		rs.endOpen(next.Ino)
 	}
-	rs.opening[ino] = o
+	rs.keepOpen(next.Ino, keptOpen{*o, rs.walks, record})
+}
+
+// keepOpen needs rs.mu.
+func (rs *routes) keepOpen(ino ident.Ino, o keptOpen) {
+	if rs.opening == nil {
+		rs.opening = map[ident.Ino]keptOpen{}
+	}
+	if rs.opening[ino] = o; o.record != nil {
+		o.record.Update(func(saved *sambaOpenRecord) { saved.Open = o.sambaOpen })
+	}
+}
+
+// endOpen needs rs.mu.
+func (rs *routes) endOpen(ino ident.Ino) {
+	if record := rs.opening[ino].record; record != nil {
+		record.Delete()
+	}
+	delete(rs.opening, ino)
 }
 
 func (rs *routes) openOf(ino ident.Ino) sambaOpen {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	return rs.opening[ino]
+	return rs.opening[ino].sambaOpen
 }
 
-// examine returns the state that it has changed.
-func (rs *routes) examine(ino ident.Ino, xattr string) sambaOpen {
+// advance makes a change under rs.mu, and returns the state that it has changed.
+func (rs *routes) advance(ino ident.Ino, change func(*sambaOpen)) sambaOpen {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	before, ok := rs.opening[ino]
 	if after := before; ok {
-		if after.examined = true; xattr == dosAttributes {
-			after.dosReads++
-			rs.following = false
-		}
-		rs.opening[ino] = after
+		change(&after.sambaOpen)
+		rs.keepOpen(ino, after)
 	}
-	return before
+	return before.sambaOpen
 }
 
 // checkSambaOpen comes before extended attributes are read or listed. It refuses a client that names the right to remove. Only
 // for that does Samba open the file a second time and list them before it reads any (open_streams_for_delete).
-func (ns *names) checkSambaOpen(r *request, ino ident.Ino) error {
+func (ns *names) checkSambaOpen(r *request, n *node) error {
 	if !ns.servesSamba.Load() {
 		return nil
 	}
-	if o := ns.trailOf(r.Thread()).routes.examine(ino, xattrOf(r)); o.again && !o.examined && r.Op() == fusedev.Listxattr {
-		if c := ns.sambaCallOf(r); c != nil && len(descriptorsOf(c.open, ino)) >= o.before+2 {
+	const resent = 1 << 63 // FUSE_UNIQUE_RESEND
+	rs, rightsAt := &ns.trailOf(r.Thread()).routes, n.rightsChangedAt()
+	o := rs.advance(n.ino, func(o *sambaOpen) {
+		if o.examined = true; xattrOf(r) != dosAttributes || o.lastRead == r.Unique&^resent {
+			return
+		}
+		o.dosReads++
+		o.lastRead, rs.following = r.Unique&^resent, false
+		// By now Samba has worked out MAXIMUM_ALLOWED, and perhaps from rights that bar its user.
+		if o.misled && o.dosReads == 2 && !o.opened && !n.isDir && rightsAt > o.version {
+			rs.bar(n.ino)
+		}
+	})
+	if o.again && (!o.examined || r.Replayed()) && r.Op() == fusedev.Listxattr {
+		if c := ns.sambaCallOf(r); c != nil && len(descriptorsOf(c.open, n.ino)) >= int(o.before)+2 {
 			return unix.EACCES
 		}
 	}
@@ -83,13 +140,19 @@ func (ns *names) checkSambaRights(r *request, n *node) error {
 	if n.isDir {
 		return ns.checkSambaEmptiness(r, n.ino)
 	}
-	o := ns.trailOf(r.Thread()).routes.openOf(n.ino)
+	rs := &ns.trailOf(r.Thread()).routes
+	o := rs.openOf(n.ino)
+	if !o.misled {
+		return nil
+	}
 	in, _ := fusedev.Parse[fuse.OpenIn](r)
 	// MAXIMUM_ALLOWED reads the DOS attributes a second time, except for root (smbd_calculate_maximum_allowed_access_fsp).
 	// GENERIC_ALL looks like any open for reading and writing, but includes the right to run the file.
-	if o.misled && (o.dosReads > 1 || in.Flags&unix.O_ACCMODE == unix.O_RDWR && (r.Uid == 0 || n.lastAttr().Mode&0o111 != 0)) {
+	mayRun := r.Uid == 0 || n.lastAttr().Mode&0o111 != 0 || n.rightsChangedAt() > o.version
+	if o.dosReads > 1 || in.Flags&unix.O_ACCMODE == unix.O_RDWR && mayRun {
 		return unix.EACCES
 	}
+	rs.advance(n.ino, func(o *sambaOpen) { o.opened = true })
 	return nil
 }
 

@@ -46,7 +46,7 @@ type routeRecord struct {
 	// Misled says that Samba has put the file's own path in the place of the link's. The releases that do so keep the link open
 	// until they have opened the file (filename_convert_dirfsp_rel).
 	Misled bool
-	Barred bool // it is misled to a file that its user may neither read nor write
+	Barred bool // it is misled to a file that its user may neither read nor write, or whose rights changed during the open
 }
 
 // named returns the inode that had the path.
@@ -93,7 +93,8 @@ type routes struct {
 	links []seenLink
 
 	following bool // it has seen a link, and has read no DOS attributes since, as each open by a client does
-	opening   map[ident.Ino]sambaOpen
+	walks     int  // how often it has looked a link up
+	opening   map[ident.Ino]keptOpen
 }
 
 // noteRoute comes before a reply that gives the caller an inode at a place.
@@ -125,7 +126,10 @@ func (ns *names) noteRoute(r *request, t *trail, at place, inode *fsop.Inode) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.take(ns.state.ledger, direct, open)
-	var o sambaOpen
+	if isLink {
+		rs.walks++
+	}
+	o := sambaOpen{version: inode.Version}
 	for _, l := range rs.links {
 		if !isLink && l.mayLeadTo(at.name, inode.IsDir()) {
 			// The link may have been replaced after Samba opened it, and before Samba read it.
@@ -134,7 +138,7 @@ func (ns *names) noteRoute(r *request, t *trail, at place, inode *fsop.Inode) {
 			o.followed, o.misled = rs.following, o.misled || held
 		}
 	}
-	rs.beginOpen(inode.Ino, o, open)
+	rs.beginOpen(ns.state.ledger, sambaOpenRecord{t.caller, inode.Ino, o}, open)
 }
 
 func (rs *routes) sawLink(ino ident.Ino, at pathHash, target string) {
@@ -205,7 +209,17 @@ func (rs *routes) prune(ino ident.Ino, open []thread.OpenFile) {
 		}
 	}
 	if rs.to[ino] == nil {
-		delete(rs.opening, ino)
+		rs.endOpen(ino)
+	}
+}
+
+// bar needs rs.mu.
+func (rs *routes) bar(ino ident.Ino) {
+	for _, r := range rs.to[ino] {
+		if r.Misled {
+			r.Barred = true
+			r.record.Update(func(saved *routeRecord) { saved.Barred = true })
+		}
 	}
 }
 
@@ -224,6 +238,13 @@ func (ns *names) restoreRoutes() {
 		rs := &ns.trailOf(saved.Thread).routes
 		rs.mu.Lock()
 		rs.add(&route{routeRecord: saved, record: record})
+		rs.mu.Unlock()
+		ns.servesSamba.Store(true)
+	}
+	for record, saved := range sambaOpenRecords.All(ns.state.ledger) {
+		rs := &ns.trailOf(saved.Thread).routes
+		rs.mu.Lock()
+		rs.keepOpen(saved.Ino, keptOpen{sambaOpen: saved.Open, record: record})
 		rs.mu.Unlock()
 	}
 }

@@ -91,7 +91,7 @@ func (fs *fileSystem) getxattr(r *request, n *node) error {
 }
 
 func (fs *fileSystem) readXattrs(r *request, n *node) error {
-	if err := fs.checkSambaOpen(r, n.ino); err != nil {
+	if err := fs.checkSambaOpen(r, n); err != nil {
 		return err
 	}
 	xattrs, err := fs.client.Xattrs(r.Context(), n.ino)
