@@ -338,3 +338,21 @@ func TestSambaAllowsWhatRemovesNothingThroughALink(t *testing.T) {
 		t.Error("a folder's removal is refused beside a link:", err)
 	}
 }
+
+func TestSambaClearsTheStreamsOfAFileThatItOverwritesThroughALink(t *testing.T) {
+	const stream = "user.DosStream.s:$DATA"
+	worker, gateway := withGatewayFor(t, "nobody")
+	artist := gateway.on.connectSMB()
+	addStream := func() error { return unix.Setxattr(worker.path("v3"), stream, []byte("x\x00"), 0) }
+	must(t, errors.Join(worker.write("v3", "texture"), os.Chmod(worker.path("v3"), 0o666), addStream(), os.Symlink("v3", worker.path("latest"))))
+	f, err := artist.create("latest", smbAll&^smbDelete, smbOverwritten, 0)
+	must(t, err)
+	must(t, f.close())
+	if _, err := unix.Getxattr(worker.path("v3"), stream, nil); !errors.Is(err, unix.ENODATA) {
+		t.Error("the old stream is not gone, and reading it gave", err)
+	}
+	must(t, addStream())
+	artist.removeThrough("latest", smbAll)
+	_, err = unix.Getxattr(worker.path("v3"), stream, nil)
+	must(t, err)
+}

@@ -221,6 +221,9 @@ func (fs *fileSystem) answer(r *request) error {
 			return err
 		}
 	}
+	if r.Op() == fusedev.Setattr {
+		fs.noteSambaOverwrite(r, n.ino)
+	}
 	if r.Op() == fusedev.Getxattr && fs.looksReadOnly(r, n.ino) {
 		return replyReadOnly(r)
 	}

@@ -209,7 +209,7 @@ func (ns *names) checkMeantStream(r *request, n *node, xattr string) error {
 	if c == nil {
 		return nil
 	}
-	if o := ns.trailOf(r.Thread()).routes.openOf(n.ino); o.dosReads == 0 && (o.followed || c.sharesPath(n.ino)) {
+	if o := ns.trailOf(r.Thread()).routes.openOf(n.ino); o.dosReads == 0 && (o.followed && !o.emptied || c.sharesPath(n.ino)) {
 		return unix.EBUSY
 	}
 	return nil

@@ -32,6 +32,7 @@ type sambaOpen struct {
 	again    bool // it has looked more than once, as before an open for removal
 	examined bool // it has read or listed extended attributes
 	opened   bool // it has been allowed an OPEN
+	emptied  bool // it has truncated the file within an open, which ends with a read of the DOS attributes
 }
 
 type sambaOpenRecord struct {
@@ -50,6 +51,7 @@ type keptOpen struct {
 // beginOpen follows each look-up. It needs rs.mu.
 func (rs *routes) beginOpen(l *ledger.Ledger, next sambaOpenRecord, open func() []thread.OpenFile) {
 	o, earlier := &next.Open, rs.opening[next.Ino]
+	o.emptied = earlier.emptied
 	if o.misled {
 		o.before = int32(len(descriptorsOf(open(), next.Ino)))
 		// To replace a file with a hard link, Samba reads its DOS attributes, and only then opens it for removal (unlink_internals).
@@ -118,7 +120,7 @@ func (ns *names) checkSambaOpen(r *request, n *node) error {
 			return
 		}
 		o.dosReads++
-		o.lastRead, rs.following = r.Unique&^resent, false
+		o.lastRead, o.emptied, rs.following = r.Unique&^resent, false, false
 		// By now Samba has worked out MAXIMUM_ALLOWED, and perhaps from rights that bar its user.
 		if o.misled && o.dosReads == 2 && !o.opened && !n.isDir && rightsAt > o.version {
 			rs.bar(n.ino)
@@ -142,18 +144,22 @@ func (ns *names) checkSambaRights(r *request, n *node) error {
 	}
 	rs := &ns.trailOf(r.Thread()).routes
 	o := rs.openOf(n.ino)
-	if !o.misled {
-		return nil
-	}
 	in, _ := fusedev.Parse[fuse.OpenIn](r)
 	// MAXIMUM_ALLOWED reads the DOS attributes a second time, except for root (smbd_calculate_maximum_allowed_access_fsp).
 	// GENERIC_ALL looks like any open for reading and writing, but includes the right to run the file.
 	mayRun := r.Uid == 0 || n.lastAttr().Mode&0o111 != 0 || n.rightsChangedAt() > o.version
-	if o.dosReads > 1 || in.Flags&unix.O_ACCMODE == unix.O_RDWR && mayRun {
+	if o.misled && (o.dosReads > 1 || in.Flags&unix.O_ACCMODE == unix.O_RDWR && mayRun) {
 		return unix.EACCES
 	}
 	rs.advance(n.ino, func(o *sambaOpen) { o.opened = true })
 	return nil
+}
+
+// noteSambaOverwrite comes before a SETATTR. An open that overwrites a file truncates it, and then removes its streams.
+func (ns *names) noteSambaOverwrite(r *request, ino ident.Ino) {
+	if in, _ := fusedev.Parse[fuse.SetAttrIn](r); ns.servesSamba.Load() && in.Valid&fuse.FATTR_SIZE != 0 && in.Size == 0 {
+		ns.trailOf(r.Thread()).routes.advance(ino, func(o *sambaOpen) { o.emptied = o.opened && o.dosReads == 1 })
+	}
 }
 
 // checkSambaEmptiness keeps Samba from finding a folder empty, as it must before it confirms a removal. It opens the client's
