@@ -54,7 +54,7 @@ With the second time forced back to the first start on shards with short files, 
 
 Seed 800310 ran out of the two minutes that its cold audit has, in 5 of 6 runs. Nothing hung: the files took 36 s, the search of the audit log 58 s, and the three snapshots 35 s.
 The search lists 780 objects twice, in pages of three at 100 ms each. Its second listing is new, and finds the moves that happen during a search. Listing only the latest keys would not help here, since clocks may differ by longer than the run.
-So the test asked for more than its bucket can do. The show is now audited beside the rest, under the same deadline, and the seed passed 3 runs of 3. That leaves the other audits more of the two minutes than they had.
+So the test asks for more than its bucket can do. With the show audited beside the rest, under the same deadline, the seed passed 3 runs of 3. A reviewer, a model, found that looser by up to 58 s, so it was undone, and the seed still fails.
 
 Seed 801848 did not settle within two minutes, in 3 of 4 runs. Four separate faults had struck one node, so it was kept out for 160 s, as [the reference](../docs/reference/operations.md) says. The cluster was healthy and balanced meanwhile.
-The test was wrong. If all else is well after two minutes, it now waits for the rest of that time and 10 s more. The seed then passed 3 runs of 3.
+So the test is wrong. With a wait for the rest of that time, the seed passed 3 runs of 3. But the reviewer saw that false strikes would then excuse themselves, so that was undone too. A right test must count the faults that each node has had.

@@ -25,13 +25,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
 	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
-	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
-	"github.com/shoal-fs/shoal/internal/proto/config"
-	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -238,11 +234,8 @@ func (r *run) auditFrom(host string) error {
 		return err
 	}
 	defer fresh.Close()
-	// The show is apart from all else, and its log alone can take a minute to list in pages of three.
-	var show errgroup.Group
-	show.Go(func() error { return r.auditUsage(ctx, connected) })
 	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
-	return errors.Join(r.holdings.audit(ctx, connected), r.auditSnapshots(ctx, connected), show.Wait())
+	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected), r.auditSnapshots(ctx, connected))
 }
 
 func (r *run) flush() error {
@@ -257,19 +250,9 @@ func (r *run) flush() error {
 
 // settle waits until just the wanted nodes run, and the cluster is healthy and balanced.
 func (r *run) settle() error {
-	await := func(limit time.Duration) error {
-		ctx, cancel := context.WithTimeout(r.ctx, limit)
-		defer cancel()
-		_, err := r.Await(ctx, r.operator.satisfied)
-		return err
-	}
-	err := await(timeout)
-	if err != nil {
-		if exclusion := r.longestExclusion(); exclusion > timeout {
-			err = await(exclusion - timeout + stormGrace)
-		}
-	}
-	if err != nil {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	if _, err := r.Await(ctx, r.operator.satisfied); err != nil {
 		return fmt.Errorf("the cluster has not recovered: %w", err)
 	}
 	r.operator.noteSettled()
@@ -304,24 +287,4 @@ func newTrace(to io.Writer) *slog.Logger {
 			return a
 		},
 	}))
-}
-
-// longestExclusion is the longest time for which a node is kept out after its relapses. It is zero unless all else is well.
-func (r *run) longestExclusion() (longest time.Duration) {
-	ctx, cancel := context.WithTimeout(r.ctx, stormGrace)
-	defer cancel()
-	status, err := r.Admin().Status(ctx)
-	if err != nil || !status.Healthy || !status.Balanced {
-		return 0
-	}
-	c, err := admin.Config(ctx, r.Bucket)
-	if err != nil {
-		return 0
-	}
-	for _, n := range c.Nodes {
-		if n.Fault != config.Sound {
-			longest = max(longest, planner.Exclusion(n.Strikes))
-		}
-	}
-	return longest
 }
