@@ -32,6 +32,9 @@ Letting any shared name or like file pass for the volume was rejected, since a j
 - `/etc/fstab` named the mount through a symbolic link, which is now followed.
 - A run with `--exclude` found nothing lacking, and wiped the mark. Such a run now keeps it.
 
+A fourth tester, a model, showed three faults in that, which are mended too. Following `/etc/fstab`'s links hung on a dead mount elsewhere, so it now enters none but the source's own. Any `--exclude` kept a former mount's mark, where now only one that hides a name does.
+And one import from a bound bare folder could still replace the mark. So another root is now compared in full, and a source that is bound from a new folder each night needs `--former-mount .` with `--delete`.
+
 The fifth is a mount above the source, whose folder a job has made again. Marking every top would refuse each pass from a new snapshot whose inodes have other numbers, so it stays. A clone of the copy has no marks either.
 
 **What no fix can reach.** Mounting and unmounting change nothing in a folder. So take a volume that no import has seen and no table lists, whose bare folder is gone or newer than the copy.

@@ -114,3 +114,5 @@ func UseFstab(path string) (undo func()) {
 	fstabPath = path
 	return func() { fstabPath = usual }
 }
+
+var Resolved = resolved

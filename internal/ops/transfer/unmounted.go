@@ -50,14 +50,12 @@ func missingMounts(source *local) []string {
 			continue
 		}
 		point := filepath.Clean(strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`).Replace(fields[1]))
-		if !filepath.IsAbs(point) || point == "/" || isMounted(point) {
+		if !filepath.IsAbs(point) {
 			continue
 		}
-		// A mount may not answer, so a path is followed to its end only if it is not one.
-		if point = filepath.Join(resolved(filepath.Dir(point)), filepath.Base(point)); !isMounted(point) {
-			point = resolved(point)
-		}
-		if isMounted(point) {
+		// Another mount than the source's own may never answer.
+		point = resolved(point, func(dir string) bool { return isMounted(dir) && !strings.HasPrefix(top+"/", dir+"/") })
+		if point == "/" || isMounted(point) {
 			continue
 		}
 		if inside, _ := filepath.Rel(top, point); filepath.IsLocal(inside) {
@@ -69,12 +67,25 @@ func missingMounts(source *local) []string {
 	return missing
 }
 
-// resolved follows the symbolic links in as much of a path as exists.
-func resolved(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil || path == "/" {
-		return cmp.Or(target, path)
+// resolved follows the symbolic links in an absolute path, which need not exist. It looks at nothing from a barred folder on.
+func resolved(path string, barred func(string) bool) string {
+	const mostLinks = 40
+	done, rest := "/", strings.Split(path, "/")
+	for links := 0; len(rest) > 0 && links < mostLinks; {
+		next := filepath.Join(done, rest[0])
+		if next != "/" && barred(next) {
+			break
+		}
+		target, err := os.Readlink(next)
+		if rest = rest[1:]; err != nil {
+			done = next
+			continue
+		}
+		if links, rest = links+1, append(strings.Split(target, "/"), rest...); filepath.IsAbs(target) {
+			done = "/"
+		}
 	}
-	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
+	return filepath.Join(append([]string{done}, rest...)...)
 }
 
 // whyMount returns why a folder's original, which is no mount now, should be one. It is empty if nothing says so.
@@ -107,7 +118,7 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	// Neither sign is proof alone. A bare folder can be bound into a container, or have the number of the volume's root.
 	sameRoot := had == mountMark(f.from)
 	switch {
-	case j.isMount(f) && (why == "" || sameRoot || !j.lacksAllNames(ctx, f)):
+	case j.isMount(f) && (why == "" || sameRoot):
 		j.markFolder(ctx, f, mountMark(f.from))
 		return nil
 	case j.isFormerMount(f.to):
@@ -124,12 +135,18 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	case f.parent == nil && !j.Delete: // Several sources may go into one target.
 		return nil
 	}
-	lacked, compared, err := j.findLacked(ctx, new(*f.from), new(*f.to))
+	var excludes bool
+	lacked, compared, err := j.findLacked(ctx, new(*f.from), new(*f.to), &excludes)
 	if why = cmp.Or(why, "it may be a bare mount point, as its copy was made from another folder"); err != nil {
 		return errUnmounted(f.to, why, fmt.Sprintf("cannot be compared with its copy (%v)", err))
 	} else if lacked != nil {
 		return errUnmounted(f.to, why, fmt.Sprintf("lacks %q", lacked.path()))
-	} else if compared && len(j.excluded) == 0 { // It may lack what is excluded.
+	}
+	switch {
+	case !compared || excludes: // It may lack what is excluded.
+	case j.isMount(f):
+		j.markFolder(ctx, f, mountMark(f.from))
+	default:
 		j.markFolder(ctx, f, plainMark)
 	}
 	return nil
@@ -180,8 +197,10 @@ func nameSet(nodes []*node) map[string]*node {
 }
 
 // findLacked returns something below a copy that its original lacks, or nil, and whether the copy has any contents.
-func (j *Job) findLacked(ctx context.Context, from, to *node) (lacked *node, compared bool, _ error) {
+// It sets excludes if it passes over an excluded name.
+func (j *Job) findLacked(ctx context.Context, from, to *node, excludes *bool) (lacked *node, compared bool, _ error) {
 	copies, err := j.target.list(ctx, to)
+	*excludes = *excludes || slices.ContainsFunc(copies, func(n *node) bool { return j.excluded.match(n.name) })
 	if copies = slices.DeleteFunc(copies, func(n *node) bool { return !j.isContent(n) }); err != nil || len(copies) == 0 {
 		return nil, false, err
 	}
@@ -193,7 +212,7 @@ func (j *Job) findLacked(ctx context.Context, from, to *node) (lacked *node, com
 		case original == nil || old.IsDir() != original.IsDir():
 			lacked = old
 		case old.IsDir():
-			lacked, _, err = j.findLacked(ctx, original, old)
+			lacked, _, err = j.findLacked(ctx, original, old, excludes)
 		}
 	}
 	return lacked, true, err

@@ -69,12 +69,12 @@ func TestAMissingMountKeepsItsCopyUntilItIsCalledAFormerOne(t *testing.T) {
 }
 
 func TestAVolumeThatIsNoLongerAMountIsImportedAsUsual(t *testing.T) {
-	for _, change := range []string{"rmdir show; mv ../volume show; rm show/shot/junk", "cp -a ../volume/shot show"} {
+	for _, change := range []string{"rmdir show; mv ../volume show; rm show/shot/junk", "cp -a ../volume/* show"} {
 		withStudio(t, withACLs, func(s studio) {
-			s.sh("mkdir -p show ../volume/shot; touch ../volume/shot/frame ../volume/shot/junk")
+			s.sh("mkdir -p show ../volume/shot; touch ../volume/notes ../volume/shot/frame ../volume/shot/junk")
 			s.whileVolumeIsMounted(func() { s.in(plain) })
 			s.sh(change)
-			s.in(deleting)
+			s.in(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}})
 			s.sh("rm -r show/shot")
 			s.in(deleting)
 			s.wantSame()
@@ -87,7 +87,10 @@ func TestABareFolderThatIsBoundDoesNotPassForItsVolume(t *testing.T) {
 		s.sh("mkdir show ../volume; touch ../volume/frame")
 		s.whileVolumeIsMounted(func() { s.in(plain) })
 		s.sh("mv ../volume ../real; mkdir ../volume")
-		s.whileVolumeIsMounted(s.wantVolumeKept)
+		s.whileVolumeIsMounted(func() {
+			s.in(transfer.Options{Exclude: []string{"frame"}})
+			s.wantVolumeKept()
+		})
 	})
 }
 
@@ -159,4 +162,15 @@ func TestAMountThatFstabListsKeepsItsCopy(t *testing.T) {
 			s.Errorf("the changes are %q", o.changed)
 		}
 	})
+}
+
+func TestAnImportLooksIntoNoMountThatOnlyFstabLeadsTo(t *testing.T) {
+	looked := false
+	path := transfer.Resolved("/proc/self/cwd/scratch", func(dir string) bool {
+		looked = looked || dir != "/proc"
+		return dir == "/proc"
+	})
+	if looked || path != "/proc/self/cwd/scratch" {
+		t.Errorf("the path has become %q", path)
+	}
 }
