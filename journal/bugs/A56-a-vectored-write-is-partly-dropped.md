@@ -11,8 +11,10 @@
 
 **Fix.** A request is a first piece only if its thread waits for it, whatever its flags. The mount also keeps the bytes that it has written ahead (`hasPiece` in `frontend/mount/ahead.go`).
 
-- A piece of a plain write is only answered if it has those bytes, and its thread is in a call of the same file, offset and length. Otherwise it is written, which at worst repeats it. A new write of the thread at that offset ends the record.
+- A piece of a plain write is only answered if its thread is in a call of the same file, offset and length, and it has those bytes or the same buffers. Otherwise it is written, which at worst repeats it. A new write of the thread at that offset ends the record.
 - A piece of an append cannot be written twice. It is answered if it has those bytes, unless its thread is seen in another kind of call. It is also answered if the call still has the same buffers, which another thread must then have changed.
+
+At first a plain piece had to have the same bytes. A tester, a model, found that a write then tore if another thread changed its buffer, since the piece was written again after another worker's write. `TestAWriteIsOneStepThoughItsBufferChanges` shows that.
 
 The bytes do not survive a crash of the serving process. A successor goes by the call alone: its file, offset and length, or for an append its length.
 

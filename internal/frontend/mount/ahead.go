@@ -112,11 +112,15 @@ func (a *writtenAhead) hasPiece(w *writeRequest) bool {
 	if len(seen) > 1 || !t.Writes || t.Async || t.Length() != a.Length {
 		return false
 	}
-	if w.appendsIn(t) { // Another thread may have changed the buffers since, and the call is then free to write either version.
-		return a.made == nil || a.made.appends && (isWritten || slices.Equal(t.Buffers, a.made.buffers))
+	// Another thread may have changed the buffers since, and the call is then free to write either version.
+	appends := w.appendsIn(t)
+	if a.made != nil && (a.made.appends != appends || !isWritten && !slices.Equal(t.Buffers, a.made.buffers)) {
+		return false
+	} else if appends {
+		return true
 	}
 	offset, isOfFile := w.offsetOf(t)
-	return isOfFile && offset == start && (a.made == nil || isWritten && !a.made.appends)
+	return isOfFile && offset == start
 }
 
 // transfersOf returns those of the call that a request's thread is in, if they can be seen. It needs actFor.

@@ -121,16 +121,21 @@ func (c splitCall) write(file *os.File, offset int) (int, error) {
 	return int(written), nil
 }
 
-// hideOnceWritten makes some memory unreadable as soon as a file has bytes. The function that it returns waits for that.
+// hideOnceWritten makes some memory unreadable as soon as a file has bytes.
 func (f folder) hideOnceWritten(name string, memory []byte) (await func() error) {
-	hidden := make(chan error, 1)
+	return f.onceWritten(name, func() error { return unix.Mprotect(memory, unix.PROT_NONE) })
+}
+
+// onceWritten calls do as soon as a file has bytes. The function that it returns waits for that.
+func (f folder) onceWritten(name string, do func() error) (await func() error) {
+	done := make(chan error, 1)
 	go func() {
 		for stat, began := (unix.Stat_t{}), time.Now(); stat.Size == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
 			_ = unix.Stat(f.path(name), &stat)
 		}
-		hidden <- unix.Mprotect(memory, unix.PROT_NONE)
+		done <- do()
 	}()
-	return func() error { return <-hidden }
+	return func() error { return <-done }
 }
 
 func TestAWriteIsNoPieceOfACallThatWasCutShort(t *testing.T) {
@@ -143,6 +148,28 @@ func TestAWriteIsNoPieceOfACallThatWasCutShort(t *testing.T) {
 		}))
 		a.wantBytesAt(name, offset, newer.data)
 	}
+}
+
+func TestAWriteIsOneStepThoughItsBufferChanges(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	file, call := b.open("file", os.O_WRONLY|os.O_CREATE), newSplitCall(t, 'o')
+	await := a.onceWritten("file", func() error { clear(call.data); return nil })
+	must(t, errors.Join(errorOf(call.write(file, 0)), await()))
+	a.wantBytesAt("file", 0, block('o', len(call.data)))
+}
+
+func TestAWriteOverACallThatWasCutShortIsMadeFromTheSameBuffers(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptReplies)
+	file, call := b.open("file", os.O_WRONLY|os.O_CREATE), newSplitCall(t, 'o')
+	await := a.hideOnceWritten("file", call.data)
+	must(t, onOwnThread(func() error {
+		if err := errors.Join(errorOf(call.write(file, 0)), await(), unix.Mprotect(call.data, unix.PROT_READ|unix.PROT_WRITE)); err != nil {
+			return err
+		}
+		clear(call.data)
+		return errorOf(call.write(file, 0))
+	}))
+	a.wantBytesAt("file", 0, call.data)
 }
 
 func TestAnAppendLandsOnceThoughItsCallGoesOutOfSight(t *testing.T) {
