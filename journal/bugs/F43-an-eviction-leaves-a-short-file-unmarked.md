@@ -13,3 +13,5 @@
 **Cost.** From the code: a goroutine for each such file during an eviction, and a look at an empty table in each call. Others can still rename the file for 2 s after the undo. That is what is left of X9.
 
 **Test.** In `fsclient`, `TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt` and `TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt`, both seen to fail without the fix. So were `TestAFileThatIsRewrittenJustAfterAnEvictionCanBePublished` and `mount.TestASuccessorTellsOfTheWritesThatAnEvictionHasLost`. The news of a close has no test. Both finders' scripts pass.
+
+A third tester, a model, unmounted the worker just after the undo, which dropped the loss. A client now tells of it as it ends, which `TestAClientThatEndsJustAfterAnEvictionTellsOfItsLostWrite` shows. A mount that ends while it is still evicted cannot.

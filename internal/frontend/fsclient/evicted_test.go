@@ -53,16 +53,33 @@ func TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt(t *testing.T) {
 	})
 }
 
+// loseAWriteToAnEviction returns a's file as soon as the eviction has been undone.
+func (p pair) loseAWriteToAnEviction(ctx context.Context) *fsclient.File {
+	f, host := p.create(ctx, "draft", nil), must(os.Hostname())
+	lease := must(f.LeaseUnsaved(ctx, root))
+	p.want(p.cluster.Admin().Evict(ctx, host), nil)
+	time.Sleep(time.Second)
+	_, err := lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("lost"))
+	p.want(err, syscall.EACCES)
+	p.want(lease.Release(ctx), nil)
+	p.want(p.cluster.Admin().Admit(ctx, host), nil)
+	return f
+}
+
+func TestAClientThatEndsJustAfterAnEvictionTellsOfItsLostWrite(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		p.loseAWriteToAnEviction(ctx)
+		time.Sleep(600 * time.Millisecond)
+		p.a.Close()
+		time.Sleep(6 * time.Second)
+		p.want(p.b.Rename(ctx, root, fsop.Rename{Dir: ident.Root, Name: "draft", NewDir: ident.Root, NewName: "frame"}), syscall.EIO)
+	})
+}
+
 func TestAFileThatIsRewrittenJustAfterAnEvictionCanBePublished(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
-		f, host := p.create(ctx, "draft", nil), must(os.Hostname())
-		lease := must(f.LeaseUnsaved(ctx, root))
-		p.want(p.cluster.Admin().Evict(ctx, host), nil)
-		time.Sleep(time.Second)
-		_, err := lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("lost"))
-		p.want(err, syscall.EACCES)
-		p.want(lease.Release(ctx), nil)
-		p.want(p.cluster.Admin().Admit(ctx, host), nil)
+		f := p.loseAWriteToAnEviction(ctx)
+		var err error
 		for {
 			if _, err = f.Write(ctx, root, []byte("whole"), 0); !errors.Is(err, syscall.EACCES) {
 				break

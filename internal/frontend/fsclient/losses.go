@@ -33,11 +33,20 @@ func (c *Client) OweLoss(lease fsop.WriteLease) {
 		owed.erase()
 		return
 	}
-	c.spawn(func() {
-		c.untilAdmitted(func() error {
-			return c.toOwner(c.life, lease.Ino.Shard(), func(context.Context, string) error { return nil })
-		})
-	})
+	c.spawn(func() { c.untilAdmitted(func() error { return c.reachOwner(c.life, lease.Ino.Shard()) }) })
+}
+
+// reachOwner sends only what comes before each call.
+func (c *Client) reachOwner(ctx context.Context, shard ident.Shard) error {
+	return c.toOwner(ctx, shard, func(context.Context, string) error { return nil })
+}
+
+// tellLastLosses is for a client that ends. Nothing can be done about a failure.
+func (c *Client) tellLastLosses(ctx context.Context) {
+	for key := range c.losses.untold.Range {
+		lease, _ := key.(fsop.WriteLease)
+		_ = c.reachOwner(ctx, lease.Ino.Shard())
+	}
 }
 
 // tellLosses comes before each call to a shard's owner.

@@ -72,10 +72,11 @@ func (c *Client) refund(ino ident.Ino) {
 	})
 }
 
-// finishTelling gives the refunds and closes that are under way a moment, before the client's end cuts them off.
+// finishTelling gives the losses, refunds and closes that are under way a moment, before the client's end cuts them off.
 func (c *Client) finishTelling() {
 	ctx, cancel := context.WithTimeout(c.life, time.Second)
 	defer cancel()
+	c.tellLastLosses(ctx)
 	awaitAll(ctx, &c.refunds.underWay)
 	awaitAll(ctx, &c.closings.underWay)
 }
