@@ -1,6 +1,12 @@
 package trees
 
-import "context"
+import (
+	"context"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/treejob"
+)
 
 // CloneLate clones to a name in the root, as if the source had long waited for its turn after it was listed.
 func (j *Job) CloneLate(ctx context.Context, from, name string, meanwhile func()) error {
@@ -23,4 +29,11 @@ func BeforeCopying(hook func(path string)) (restore func()) {
 func BeforeAsking(hook func()) (restore func()) {
 	testHookAsking.Store(&hook)
 	return func() { testHookAsking.Store(nil) }
+}
+
+// ResumeRemoval is the next run of a removal in the root, after an earlier one has logged its switch.
+func (j *Job) ResumeRemoval(ctx context.Context, name string, ino ident.Ino) error {
+	run := &treejob.Run{}
+	run.Target, run.Switch = treejob.Place{Dir: ident.Root, Name: name, Ino: ino}, treejob.Switch{Private: fsop.PrivatePrefix + "1", Ino: ino}
+	return (&running{Job: j, run: run}).finish(ctx)
 }

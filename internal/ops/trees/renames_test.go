@@ -146,6 +146,17 @@ func TestTheRepeatOfAKilledRemovalTakesNoNewTree(t *testing.T) {
 	})
 }
 
+func TestTheNextRunOfAFinishedRemovalOfAHardLinkSucceeds(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.Link("shot/hero", "link"), s.tree.Mkdir("folder", 0o755))
+		link, folder := s.ino("link"), s.ino("folder")
+		s.must(s.tree.Remove("link"), s.tree.Rename("folder", "moved"), s.job(root).ResumeRemoval(s.ctx, "link", link))
+		if s.job(root).ResumeRemoval(s.ctx, "folder", folder) == nil {
+			s.Error("a folder that has moved counts as removed")
+		}
+	})
+}
+
 func TestASalvageBringsBackNoJobThatWasCalledOff(t *testing.T) {
 	withShot(t, func(s studio) {
 		want := s.describe("shot")

@@ -132,7 +132,8 @@ func (r *running) hasRivalCopy(ctx context.Context) bool {
 }
 
 func (r *running) removeTree(ctx context.Context) error {
-	if r.run.Switch.Ino == 0 {
+	resumed := r.run.Switch.Ino != 0
+	if !resumed {
 		at, err := r.beside(ctx, r.target.Name)
 		if err == nil && at.Ino != r.target.Ino {
 			err = errors.New("it was moved or replaced meanwhile")
@@ -155,6 +156,8 @@ func (r *running) removeTree(ctx context.Context) error {
 	}
 	switch top, failure := r.live.Stat(ctx, r.target.Ino); {
 	case errors.Is(failure, syscall.ESTALE), failure == nil && top.Nlink == 0: // An earlier runner may have finished.
+		return nil
+	case resumed && errors.Is(err, errNotThere) && failure == nil && !top.IsDir(): // So it may have, and left the file its other names.
 		return nil
 	case err == nil && failure == nil && top.IsDir():
 		return fmt.Errorf("%q was moved from its hidden name meanwhile, and stays where it is now", r.target.path)
@@ -186,6 +189,8 @@ func (r *running) logSwitch(ctx context.Context, ino ident.Ino) error {
 	return err
 }
 
+var errNotThere = errors.New("was moved or removed meanwhile")
+
 // makeSwitch moves the job's inode from one name beside the target to another, unless an earlier runner has.
 func (r *running) makeSwitch(ctx context.Context, from, to string) error {
 	dir, ino := r.target.dir.Ino, r.run.Switch.Ino
@@ -196,7 +201,7 @@ func (r *running) makeSwitch(ctx context.Context, from, to string) error {
 	if at, err := r.beside(ctx, to); err != nil || at.Ino == ino {
 		return err
 	}
-	return fmt.Errorf("%q was moved or removed meanwhile", r.target.path)
+	return fmt.Errorf("%q %w", r.target.path, errNotThere)
 }
 
 func (r *running) privatePrefix() string {
