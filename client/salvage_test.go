@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -150,6 +151,22 @@ func TestAWholeFileCanBePublishedThoughASalvageHasLostItsClose(t *testing.T) {
 		time.Sleep(time.Minute)
 		expect(t, b.Rename("other", "frame"), nil)
 		expect(t, b.Rename("empty", "frame"), nil)
+	})
+}
+
+func TestANewFileInAPublishingFolderIsFreeThoughASalvageHasLostItsClose(t *testing.T) {
+	knownbug.Open(t, "O132", "input/output error")
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		expect(t, a.Mkdir("published", 0o755), nil)
+		expect(t, a.MakeImmutableWhenReadOnly("published"), nil)
+		file := must(a.Create("published/draft"))
+		must(file.Write([]byte("whole")))
+		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
+		expect(t, file.Close(), nil)
+		time.Sleep(100 * time.Millisecond)
+		loseJournals(t, cluster)
+		time.Sleep(time.Minute)
+		expect(t, b.Rename("published/draft", "published/frame"), nil)
 	})
 }
 

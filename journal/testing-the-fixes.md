@@ -84,3 +84,13 @@ Authors had repeated only their new tests. A fix can make an old test unsteady, 
 - Overwrites waited 17 s in an outage of the bucket with a paused node. Their pacing in the record fits full journals.
 - Seven reads took up to 16.5 s during drains in outages of the bucket. [A later trial](leads-stalls.md) points to cold bytes.
 - `shoal clone` of 0.4.0 refused a path inside a project's mount of this release.
+
+## The latest pass
+Three testers tried the whole system again, and found 20 bugs. Six more tried the fixes of those, in two waves.
+
+| Wave | Finds | Of those, caused by the fixes under test |
+| --- | --- | --- |
+| The first, with four testers | 30 | 15 |
+| The second, with two, who tried the mends of the first | 10 | 6 |
+
+The second wave's mends had no tester. An hour's soak also found [a crash](bugs/J31-a-node-crashes-as-a-shard-arrives.md) that thousands of seeds had missed. So the stream has still not dried up, and about half of it is our own doing.

@@ -48,7 +48,7 @@ func (t *Txn) publishUnbarred(file ident.Ino) error {
 
 // wasBarredIn reports whether a salvage had left a file open by the time of a snapshot, whose inode that is.
 func (v View) wasBarredIn(snapshot ident.Epoch, node *inode) (barred bool, _ error) {
-	if node.Closer == 0 || node.IsImmutable() {
+	if node.Closer == 0 && node.Fixed&fsop.Unclosed == 0 || node.IsImmutable() {
 		return false, nil
 	}
 	past, err := v.Snapshot(snapshot)
