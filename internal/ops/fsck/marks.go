@@ -73,8 +73,13 @@ func (r *repairer) mendMarks(ctx context.Context) error {
 				mark.Inside++
 			}
 		}
-		// A folder may have the mark of its own, so it loses that only if it has thought itself in a folder for publishing.
-		if former := r.reconciled[ino]; seen[i].Type == syscall.S_IFDIR && (former == names[0].Dir || mark.Inside == 0 && !r.tree.claims[former].Publishes) {
+		// The mark may be an inode's own, so it loses that only if it has thought itself in a folder for publishing.
+		former, isDir := seen[i].Folders, seen[i].Type == syscall.S_IFDIR
+		if isDir {
+			former = []ident.Ino{r.reconciled[ino]}
+		}
+		inherited := slices.ContainsFunc(former, func(dir ident.Ino) bool { return r.tree.claims[dir].Publishes })
+		if isDir && former[0] == names[0].Dir || mark.Inside == 0 && !inherited {
 			return func() {}, nil
 		}
 		reply, err := ask(ctx, r.checker, audit.Repair, ino.Shard(), &audit.RepairRequest{Mark: mark})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -14,22 +15,28 @@ func TestAHalfMovedFileIsPublishedJustInAFolderForThat(t *testing.T) {
 		library, work, home := dirs[0], dirs[1], dirs[2]
 		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, library))
 		inos := map[string]ident.Ino{"folder": w.mkdirOff(home, "folder", library, work), "own folder": w.mkdirOff(home, "own folder", library, work)}
-		for _, name := range []string{"draft", "final", "own"} {
+		inos["own moved folder"] = w.mkdirOff(home, "own moved folder", library, work)
+		for _, name := range []string{"draft", "final", "own", "own moved", "own linked"} {
 			inos[name] = w.put(home, name, 1)
 		}
 		for name := range inos {
 			w.rename(home, name, work)
 		}
 		w.rename(work, "final", library)
-		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, inos["own"]))
-		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, inos["own folder"]))
+		for _, name := range []string{"own", "own moved", "own linked", "own folder", "own moved folder"} {
+			w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, inos[name]))
+		}
 		if done, err := w.repair(); len(done) != 0 || err != nil {
 			w.Errorf("the repair of a sound tree does %v: %v", done, err)
 		}
 		w.salvageWithout([]ident.Ino{library, work}, func() {
 			w.rename(work, "draft", library)
 			w.rename(work, "folder", library)
+			w.rename(work, "own moved folder", library)
+			w.rename(work, "own moved", library)
 			w.rename(library, "final", work)
+			_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: library, Name: "own linked", Ino: inos["own linked"]})
+			w.must(err)
 		})
 		_, err := w.repair()
 		w.must(err)
@@ -37,6 +44,23 @@ func TestAHalfMovedFileIsPublishedJustInAFolderForThat(t *testing.T) {
 			if now, _, err := w.c.Stat(w.ctx, ino); err != nil || (now.Fixed&fsop.WhenReadOnly == 0) != (name == "draft" || name == "folder") {
 				w.Errorf("%s has the fixity %v: %v", name, now.Fixed, err)
 			}
+		}
+	})
+}
+
+func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
+		dirs := w.apart(2)
+		file := w.put(dirs[0], "frame", 1)
+		_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: dirs[1], Name: "frame", Ino: file})
+		w.must(err)
+		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, file))
+		w.must(w.Finalize(w.ctx))
+		w.salvageWithout(nil, func() {})
+		_, err = w.repair()
+		w.must(err)
+		if now, _, err := w.c.Stat(w.ctx, file); err != nil || now.Fixed&fsop.WhenReadOnly == 0 {
+			w.Errorf("the file has the fixity %v: %v", now.Fixed, err)
 		}
 	})
 }

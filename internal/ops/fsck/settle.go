@@ -3,6 +3,7 @@ package fsck
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -47,7 +48,7 @@ func (c *checker) settle(ctx context.Context) error {
 	// The names of a steady inode were the same throughout, however much it was written.
 	c.steady = map[ident.Ino]sighting{}
 	for i, ino := range suspects {
-		if before[i] == after[i] && !unsettled[ino] {
+		if reflect.DeepEqual(before[i], after[i]) && !unsettled[ino] {
 			c.steady[ino] = after[i]
 		} else {
 			c.report.Changing++

@@ -238,7 +238,8 @@ func (c *cloning) dropFormerNames(ctx context.Context, newest *original, names m
 }
 
 // nameHasStayed reports whether a name that a file once had is known to have lasted until it had some attributes. It fails if another
-// file has the name now, since the clone must then have one of the two.
+// file has the name now, since the clone must then have one of the two. It also fails if the name may have been there all along,
+// but cannot be given those attributes.
 func (c *cloning) nameHasStayed(ctx context.Context, in *folder, name string, file *fsop.Attr) (bool, error) {
 	found, err := c.source.Lookup(ctx, in.from.Ino, name)
 	if found.Ino != file.Ino {
@@ -248,7 +249,7 @@ func (c *cloning) nameHasStayed(ctx context.Context, in *folder, name string, fi
 		return false, unlessGone(err)
 	}
 	if stayed, err := c.pathHasStayed(ctx, in); !stayed {
-		return false, err
+		return false, cmp.Or(err, errLinkChanged)
 	}
 	if _, moved, err := c.hasMoved(ctx, file); err != nil || !moved {
 		return err == nil, err
@@ -256,8 +257,10 @@ func (c *cloning) nameHasStayed(ctx context.Context, in *folder, name string, fi
 	now, err := c.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: in.from.Ino, Since: in.from.DataVersion})
 	if err != nil {
 		return false, unlessGone(err)
+	} else if now.Forgotten {
+		return false, errLinkChanged
 	}
-	return !now.Forgotten && !slices.ContainsFunc(now.Entries, func(e fsop.DirEntry) bool { return e.Name == name }), nil
+	return !slices.ContainsFunc(now.Entries, func(e fsop.DirEntry) bool { return e.Name == name }), nil
 }
 
 // pathHasStayed repeats the checks of a folder and of those above it, since a name there is to get what is newer than those checks.

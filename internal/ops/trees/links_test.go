@@ -222,3 +222,30 @@ func TestACloneRevivesNoNameThatAFolderLostBeforeItArrived(t *testing.T) {
 		}
 	})
 }
+
+func TestACloneDropsNoLinkWhoseFolderChangesHands(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("src/late/later", 0o755), s.tree.MkdirAll("src/pub", 0o755), s.tree.WriteFile("src/pub/f", nil, 0o644), s.tree.Link("src/pub/f", "src/late/g"))
+		pub := s.ino("/src/pub")
+		defer trees.BeforeCopying(func(path string) {
+			var err error
+			if strings.HasSuffix(path, "/late") {
+				time.Sleep(5 * time.Second)
+				_, err = s.inner.SetAttr(s.ctx, root, fsop.SetAttr{Ino: pub, GID: new(uint32(4242))})
+				err = errors.Join(err, s.tree.Chtimes("src/pub/f", time.Unix(1, 0), time.Unix(1, 0)))
+			} else if strings.HasSuffix(path, "/later") {
+				time.Sleep(5 * time.Second)
+				err = s.tree.Rename("src/late/g", "src/late/later/h")
+			}
+			if err != nil {
+				s.Error(err)
+			}
+		})()
+		if err := s.job(root).Clone(s.ctx, "/src", "/copy"); err == nil {
+			_, err = s.tree.Stat("copy/pub/f")
+			s.must(err)
+		} else if !strings.Contains(err.Error(), "it has several names") {
+			s.Error(err)
+		}
+	})
+}

@@ -138,6 +138,8 @@ type Claim struct {
 type Sighting struct {
 	Claim
 	Named ident.Pos
+	// Folders is where a file with fsop.WhenReadOnly takes its names to be. One from before level 5 can be wrong about that.
+	Folders []ident.Ino
 }
 
 // Finding is one thing that is wrong.

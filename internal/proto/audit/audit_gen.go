@@ -2361,8 +2361,8 @@ func (z Shortfall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Claim.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Claim")
@@ -2372,6 +2372,14 @@ func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Named")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Folders)))
+	for za0001 := range z.Folders {
+		o, err = z.Folders[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Folders", za0001)
+			return
+		}
 	}
 	return
 }
@@ -2401,6 +2409,31 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Folders")
+			return
+		}
+		if zb0002 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Folders) >= int(zb0002) {
+			z.Folders = (z.Folders)[:zb0002]
+		} else {
+			z.Folders = make([]ident.Ino, zb0002)
+		}
+		for za0001 := range z.Folders {
+			bts, err = z.Folders[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Folders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2415,7 +2448,10 @@ func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sighting) Msgsize() (s int) {
-	s = 1 + z.Claim.Msgsize() + z.Named.Msgsize()
+	s = 1 + z.Claim.Msgsize() + z.Named.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Folders {
+		s += z.Folders[za0001].Msgsize()
+	}
 	return
 }
 

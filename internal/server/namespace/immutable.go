@@ -50,6 +50,9 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	if add == fsop.WhenReadOnly && !node.IsDir() && level.OutsideNames.Open(t.Level()) {
 		node.countInside(req.Fix)
 	}
+	if add&^before == fsop.WhenReadOnly && req.Fix.Folder == 0 && req.Fix.UnmovedSince != 0 { // It is the top of a walk.
+		node.OwnMark = level.OutsideNames.Open(t.Level())
+	}
 	switch t.addFixity(&node, add); {
 	case req.isMakersClose(&node):
 		node.Fixed &^= fsop.Unclosed
@@ -121,6 +124,9 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 		outside = node.outsideAfter(step)
 		node.listStep(step)
 	}
+	if step.Add == 0 && (node.IsDir() || node.Nlink == 1) && node.Fixed&fsop.WhenReadOnly != 0 && !step.WasWhenReadOnly {
+		node.OwnMark = level.OutsideNames.Open(t.Level()) // It may have been named before that level.
+	}
 	switch {
 	case step.WhenReadOnly:
 		if node.Fixed |= fsop.WhenReadOnly; node.Writer == 0 {
@@ -130,7 +136,7 @@ func (t *Txn) followFixity(node *inode, step *LinksStep) error {
 		node.Fixed &^= fsop.WhenReadOnly
 	}
 	if node.Fixed&fsop.WhenReadOnly == 0 {
-		outside = 0
+		outside, node.OwnMark = 0, false
 	}
 	node.setOutside(uint32(outside))
 	return nil

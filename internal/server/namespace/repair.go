@@ -86,7 +86,7 @@ func (t *Txn) repairMark(r *audit.MarkRepair) error {
 	switch {
 	case err != nil:
 		return err
-	case node.IsImmutable() || !level.OutsideNames.Open(t.Level()) || len(r.Folders) == 0,
+	case node.IsImmutable() || !level.OutsideNames.Open(t.Level()) || len(r.Folders) == 0 || node.OwnMark && r.Inside == 0,
 		node.Named != r.Seen || node.Fixed != r.Fixed || NamesDue(&node.Attr) != int64(len(r.Folders)):
 		return ErrRaced
 	}
@@ -136,9 +136,13 @@ func (v View) Sight(ino ident.Ino) (audit.Sighting, error) {
 	if err != nil {
 		return audit.Sighting{}, err
 	}
-	return audit.Sighting{
+	seen := audit.Sighting{
 		Claim: audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent}, Named: node.Named,
-	}, nil
+	}
+	if !node.IsDir() && node.Fixed&fsop.WhenReadOnly != 0 {
+		seen.Folders = append([]ident.Ino{node.Folder}, node.OtherFolders...)
+	}
+	return seen, nil
 }
 
 func (t *Txn) repairName(name *audit.Name, was, becomes fsop.Entry) error {

@@ -90,6 +90,8 @@ type inode struct {
 	ClonedShort ident.Pos
 	// Closer is the client that has last changed a file's bytes, from when it has promised to tell of its close until it does.
 	Closer ident.Client
+	// OwnMark is set if it is known not to have its fsop.WhenReadOnly from a folder. A repair leaves that alone.
+	OwnMark bool
 
 	// unraised is the DataVersion in the row from which a View has read the inode, or zero. It is not stored.
 	unraised ident.Pos `msg:"-"`

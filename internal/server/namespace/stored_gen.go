@@ -1410,8 +1410,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1525,6 +1525,7 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Closer")
 		return
 	}
+	o = msgp.AppendBool(o, z.OwnMark)
 	return
 }
 
@@ -1871,6 +1872,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OwnMark, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnMark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1901,7 +1910,7 @@ func (z *inode) Msgsize() (s int) {
 	for za0004 := range z.OtherFolders {
 		s += z.OtherFolders[za0004].Msgsize()
 	}
-	s += z.ClonedShort.Msgsize() + z.Closer.Msgsize()
+	s += z.ClonedShort.Msgsize() + z.Closer.Msgsize() + msgp.BoolSize
 	return
 }
 
