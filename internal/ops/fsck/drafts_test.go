@@ -308,3 +308,42 @@ func TestNobodyPublishesAFileWhoseWriterIsGone(t *testing.T) {
 		w.wantRefused(inRoot("draft", "frame"))
 	})
 }
+
+// makeUnclosed returns a new file in a folder for publishing, once its bytes are in the bucket.
+func (w *world) makeUnclosed() ident.Ino {
+	library := w.mkdir(ident.Root, "library")
+	w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, library))
+	file := w.put(library, "frame", 1)
+	w.must(w.Admin().Flush(w.ctx, nil))
+	return file
+}
+
+func TestTheSnapshotCloneOfAFileThatItsMakerLeftOpenIsBarred(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 114, Shards: 1}, func(w *world) {
+		file := w.makeUnclosed()
+		loseJournals(w)
+		w.must(w.Admin().CreateSnapshot(w.ctx, "after", nil))
+		stored, err := admin.Config(w.ctx, w.Bucket)
+		w.must(err)
+		_, err = w.c.Clone(w.ctx, root, fsop.Clone{Snapshot: stored.Snapshots.Kept[0].Number, From: file, Dir: ident.Root, Name: "copy"})
+		w.must(err)
+		if err := w.c.Rename(w.ctx, root, inRoot("copy", "frame")); !errors.Is(err, syscall.EIO) {
+			w.Errorf("the rename of the clone gives %v", err)
+		}
+	})
+}
+
+func TestANewFileIsPublishedThoughASalvageHasLostItsClose(t *testing.T) {
+	knownbug.Open(t, "O131", "the whole file stays mutable")
+	simulate(t, simcluster.Options{Seed: 115, Shards: 1}, func(w *world) {
+		file := w.makeUnclosed()
+		_, err := w.c.Fix(w.ctx, root, fsop.Fix{Ino: file, Closed: true})
+		w.must(err)
+		loseJournals(w)
+		time.Sleep(time.Minute)
+		now, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o444))})
+		if w.must(err); !now.IsImmutable() {
+			w.Error("the whole file stays mutable")
+		}
+	})
+}

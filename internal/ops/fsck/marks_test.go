@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -61,6 +62,28 @@ func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
 		w.must(err)
 		if now, _, err := w.c.Stat(w.ctx, file); err != nil || now.Fixed&fsop.WhenReadOnly == 0 {
 			w.Errorf("the file has the fixity %v: %v", now.Fixed, err)
+		}
+	})
+}
+
+func TestARepairLeavesTheMarkFromBeforeTheUpgradeOfAHalfLinkedFile(t *testing.T) {
+	knownbug.Open(t, "D39", "has lost its own mark")
+	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
+		dirs := w.apart(3)
+		library, work, file := dirs[0], dirs[1], w.put(dirs[2], "frame", 1)
+		w.rename(dirs[2], "frame", work)
+		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, library))
+		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, file))
+		w.must(w.Finalize(w.ctx))
+		w.salvageWithout([]ident.Ino{library}, func() {
+			_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: library, Name: "frame", Ino: file})
+			w.must(err)
+		})
+		_, err := w.repair()
+		w.must(err)
+		now, _, err := w.c.Stat(w.ctx, file)
+		if w.must(err); now.Fixed&fsop.WhenReadOnly == 0 {
+			w.Error("the file has lost its own mark")
 		}
 	})
 }

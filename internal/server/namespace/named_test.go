@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"errors"
+	"reflect"
 	"syscall"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestAFolderThatHasMovedAndComeBackIsNotRepaired(t *testing.T) {
 		must(t, err)
 	}
 	tree.create(task, "frame", syscall.S_IFREG|0o644)
-	if after, err := tree.of(task).view().Sight(task); err != nil || after == before {
+	if after, err := tree.of(task).view().Sight(task); err != nil || reflect.DeepEqual(after, before) {
 		t.Errorf("the folder looks as if it had stayed: %+v, %v", after, err)
 	}
 	err = tree.of(task).update(func(t *Txn) error {
