@@ -8,6 +8,7 @@
 
 **Fix.** The catch-up goes by the file's own count of links. At the end, such an earlier copy gives way to a link if its name has stayed.
 At first that put later bytes into a folder that had since been closed or moved, as a tester showed. The folders above the name are now checked again (`TestAGainedLinkBringsNoLaterBytesIntoAFolderThatWasClosedOrMoved`). If one has moved, the earlier copy stays apart.
+Another tester showed that this check made a clone drop a name that had never changed, once its folder had changed hands and the file's other name had moved on. A name that may have stayed now fails the clone (`TestACloneDropsNoLinkWhoseFolderChangesHands`, seen to fail without that).
 
 **Cost.** From the code: one pass over the names in the runner's memory, and a listing of each folder that has such a copy.
 

@@ -9,6 +9,9 @@
 **Fix.** From level 5, a repair ends by comparing such a file with the folders of all its names (`fsck/marks.go`). It changes the mark only if the file has not moved meanwhile, and freezes nothing itself.
 A tester then found that the repair of a sound tree took the mark from a file that had been given it by name, and that a folder kept a wrong one. A mark now changes only while a salvage awaits its repair, and only if the inode names other folders than it is in.
 A folder that was half moved out of a folder for publishing looks just like one that was half moved in. Both lose the mark, since a wrong one freezes files for good. The repair says so.
+Another tester showed two more marks that were wrongly taken: from a file that had been linked at level 4, which lists only one folder, and from a named folder that was half moved into another folder for publishing.
+A file now loses its mark only if it has thought itself in such a folder. From level 5 an inode also records that its mark is its own, which takes one more byte. [D39](D39-a-repair-takes-an-older-mark-from-a-half-linked-file.md) is left.
+`TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade` and the test below were seen to fail without that.
 
 **Cost.** From the code: one more reading of all entries, if the tree has a folder for publishing and a file in doubt.
 

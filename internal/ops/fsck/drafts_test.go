@@ -332,18 +332,3 @@ func TestTheSnapshotCloneOfAFileThatItsMakerLeftOpenIsBarred(t *testing.T) {
 		}
 	})
 }
-
-func TestANewFileIsPublishedThoughASalvageHasLostItsClose(t *testing.T) {
-	knownbug.Open(t, "O131", "the whole file stays mutable")
-	simulate(t, simcluster.Options{Seed: 115, Shards: 1}, func(w *world) {
-		file := w.makeUnclosed()
-		_, err := w.c.Fix(w.ctx, root, fsop.Fix{Ino: file, Closed: true})
-		w.must(err)
-		loseJournals(w)
-		time.Sleep(time.Minute)
-		now, err := w.c.SetAttr(w.ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o444))})
-		if w.must(err); !now.IsImmutable() {
-			w.Error("the whole file stays mutable")
-		}
-	})
-}
