@@ -40,6 +40,9 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 	if errors.Is(err, fsop.Fenced) {
 		err = syscall.EIO
 	}
+	if errors.Is(err, syscall.EACCES) && !level.Pleas.Open(l.client.Level()) { // A successor that is shut out knows no level.
+		l.client.OweLoss(l.name)
+	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) && level.Pleas.Open(l.client.Level()) {
 		// The mark counts as a write, so the client tells of it again if a salvage loses it.
 		if mark, untold := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name); untold == nil && mark.Version != 0 {

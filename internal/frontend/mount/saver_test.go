@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -274,6 +276,39 @@ func TestASuccessorTellsOfTheWritesThatAnEvictionHasLost(t *testing.T) {
 	b.wantContent("short", "ab")
 	wantError(t, a.rename("short", "short.exr"), unix.EIO)
 	must(t, b.rename("frame", "frame.exr"))
+}
+
+func TestASuccessorThatIsShutOutFromItsStartTellsOfLostWrites(t *testing.T) {
+	own, start := withACLs(t, false)
+	dir, err := os.MkdirTemp(scratch, "mnt-")
+	self, unknown := os.Executable()
+	must(t, errors.Join(err, unknown, os.Symlink(self, installedFor(dir))))
+	rules := []*rule.Rule{mount.RuleSaveAtOnce, mount.RulePromptSaves}
+	a, b := inNewFolder(t, start(), startChild(t, own, kept, dir, own.CredentialFile(creds.Client), rules))
+	operator, err := own.Admin(t.Context())
+	host, unnamed := os.Hostname()
+	must(t, errors.Join(err, unnamed))
+	defer operator.Client.Close()
+	awaitAccess := func(f folder, granted bool) {
+		for _, err := f.statFresh(); errors.Is(err, unix.EACCES) == granted; _, err = f.statFresh() {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	short := b.startFrame("short", os.O_WRONLY)
+	release := b.holdSaves()
+	add(t, short, "lost")
+	must(t, operator.Evict(t.Context(), host))
+	awaitAccess(b, false)
+	time.Sleep(time.Second) // for the other nodes to hear of it
+	b.crash()
+	release()
+	wantError(t, short.Close(), unix.EIO)
+	must(t, operator.Admit(t.Context(), host))
+	time.Sleep(time.Second)
+	awaitAccess(a, true)
+	awaitAccess(b, true)
+	b.wantContent("short", "ab")
+	wantError(t, a.rename("short", "short.exr"), unix.EIO)
 }
 
 // statFresh asks for a name that no cache knows.
