@@ -91,6 +91,6 @@ Three testers tried the whole system again, and found 20 bugs. Six more tried th
 | Wave | Finds | Of those, caused by the fixes under test |
 | --- | --- | --- |
 | The first, with four testers | 30 | 15 |
-| The second, with two, who tried the mends of the first | 10 | 6 |
+| The second, with two, who tried the mends of the first | 11 | 7 |
 
 The second wave's mends had no tester. An hour's soak also found [a crash](bugs/J31-a-node-crashes-as-a-shard-arrives.md) that thousands of seeds had missed. So the stream has still not dried up, and about half of it is our own doing.
