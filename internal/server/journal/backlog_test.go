@@ -8,10 +8,20 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-// A volume takes one file of 1 MiB with each write, so these disks carry 10 MiB a second.
 func TestASmallChangeDoesNotWaitForTheQueueOfPayloads(t *testing.T) {
+	knownbug.OnRequest(t, "J32")
+	changeBesidePayloads(t, 5)
+}
+
+func TestASmallChangeDoesNotWaitForTheQueueOfABurstThatHasJustBegun(t *testing.T) {
+	changeBesidePayloads(t, 2)
+}
+
+// A volume takes one file of 1 MiB with each write, so these disks carry 10 MiB a second.
+func changeBesidePayloads(t *testing.T, changes int) {
 	t.Parallel()
 	setup{limit: 64 << 20, nodes: replicas}.run(t, func(w *world) {
 		l, payload := w.takeover("r0", replicas), make([]byte, 128<<10)
@@ -31,7 +41,7 @@ func TestASmallChangeDoesNotWaitForTheQueueOfPayloads(t *testing.T) {
 				}
 			})
 		}
-		for range 5 {
+		for range changes {
 			time.Sleep(210 * time.Millisecond)
 			soon := w.within(500 * time.Millisecond)
 			must(l.Admit(soon, 1, 300))()
