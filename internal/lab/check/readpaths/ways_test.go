@@ -50,7 +50,9 @@ func TestALocalFolderShowsNothingStaleInAnyWay(t *testing.T) {
 		t.Errorf("there were no %q", wanted)
 	}
 	for _, failure := range record.History().Failures {
-		if !strings.Contains(failure, "a torn read") {
+		// A truncation clears the rest of its page, also under a read that has already taken the size.
+		racingZeros := strings.Contains(failure, "wrong zeros") && !strings.Contains(failure, "with 0 changes under way")
+		if !strings.Contains(failure, "a torn read") && !racingZeros {
 			t.Error(failure)
 		}
 	}
