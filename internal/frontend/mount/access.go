@@ -46,7 +46,7 @@ type pusher struct {
 }
 
 // settleAccess returns once the kernel has had the access of attr, which is current, or a later one.
-func (fs *fileSystem) settleAccess(r *request, n *node, attr *fsop.Attr) error {
+func (fs *attributes) settleAccess(r *request, n *node, attr *fsop.Attr) error {
 	_, err := fs.pushAccess(r.Context(), n, attr, fs.reachFor(r, fs.reach))
 	return err
 }
@@ -55,7 +55,7 @@ func (fs *fileSystem) settleAccess(r *request, n *node, attr *fsop.Attr) error {
 type reacher func(*node) (int, error)
 
 // reachFor returns nil for a request of the mount's own walk, which a push may be waiting for.
-func (fs *fileSystem) reachFor(r *request, reach reacher) reacher {
+func (fs *attributes) reachFor(r *request, reach reacher) reacher {
 	if fs.isMover(r) {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (fs *fileSystem) reachFor(r *request, reach reacher) reacher {
 }
 
 // pushAccess is settleAccess that reports false if the node cannot be reached, as when the kernel does not have it.
-func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, reach reacher) (settled bool, _ error) {
+func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, reach reacher) (settled bool, _ error) {
 	if err := fs.acls.refuseUnchecked(attr); err != nil {
 		return false, err
 	}
@@ -134,7 +134,7 @@ func (fs *fileSystem) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 // pushOwners gives the kernel an open file's new owners, for a revocation: it checks an fchmod against those that it has.
 // This gives way to a call that changes the size, during which the kernel takes no reply, and which may be waiting for the
 // revocation. An fchmod waits behind that call.
-func (fs *fileSystem) pushOwners(ctx context.Context, n *node) {
+func (fs *attributes) pushOwners(ctx context.Context, n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	attr, pushed := n.inode.Attr, false
@@ -155,7 +155,7 @@ func (fs *fileSystem) pushOwners(ctx context.Context, n *node) {
 }
 
 // holdForPush runs while the mount's own thread has the inode's lock, and keeps that for a while if a push needs it.
-func (fs *fileSystem) holdForPush(n *node) {
+func (fs *attributes) holdForPush(n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if p := n.pusher; p != nil && p.wantsLock {
@@ -168,7 +168,7 @@ func (fs *fileSystem) holdForPush(n *node) {
 var RuleHandles = rule.Declare("the mount can open an inode by its handle")
 
 // reach falls back on a directory's path. That walk may need a lock which the waiting caller has, so the wait is bounded.
-func (fs *fileSystem) reach(n *node) (int, error) {
+func (fs *attributes) reach(n *node) (int, error) {
 	own, err := fs.reachByID(n)
 	if !n.isDir || !errors.Is(err, unix.EPERM) {
 		return own, err
@@ -197,7 +197,7 @@ func (fs *fileSystem) reach(n *node) (int, error) {
 }
 
 // reachByID needs no lock. For a directory it fails with EPERM unless the mount is root's.
-func (fs *fileSystem) reachByID(n *node) (int, error) {
+func (fs *selfCalls) reachByID(n *node) (int, error) {
 	if !n.isDir {
 		return fs.openOwn(n, unix.O_PATH)
 	}
@@ -208,7 +208,7 @@ func (fs *fileSystem) reachByID(n *node) (int, error) {
 }
 
 // answerPush gives back the size and the links that the kernel has now. If they change, it discards the reply.
-func (fs *fileSystem) answerPush(r *request, n *node) bool {
+func (fs *attributes) answerPush(r *request, n *node) bool {
 	n.mu.Lock()
 	p, attr := n.pusher, n.inode.Attr
 	if p == nil || p.thread != int(r.Pid) || p.own < 0 {
@@ -230,7 +230,7 @@ func (fs *fileSystem) answerPush(r *request, n *node) bool {
 }
 
 // refreshOwners gives the kernel a directory's new owners unasked, since it checks an fchmod against those that it has.
-func (fs *fileSystem) refreshOwners(n *node) {
+func (fs *attributes) refreshOwners(n *node) {
 	attr, err := fs.withFreshAccess(fs.ctx, n.lastAttr())
 	n.mu.Lock()
 	changed := err == nil && (attr.UID != n.confirmed.uid || attr.GID != n.confirmed.gid)

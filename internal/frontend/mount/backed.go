@@ -37,7 +37,7 @@ const fromBacking = 1 << 63
 // has two files for each open: the descriptor's, which close releases, and the backing file, which a mapping keeps too. They share one
 // handle, so that a mapping keeps all that an open file does.
 type backedOpens struct {
-	fs   *fileSystem
+	fs   *openFiles
 	conn *backing.Conn // nil if opens get no backing files
 }
 

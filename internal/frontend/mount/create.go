@@ -12,7 +12,7 @@ import (
 )
 
 // create answers only after the commit, since the kernel tells inotify of the file as soon as it has the answer.
-func (fs *fileSystem) create(r *request, dir *node) error {
+func (fs *nameOps) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
 	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode, WillClose: in.Flags&unix.O_ACCMODE != unix.O_RDONLY}.WithUmask(in.Umask)
@@ -21,7 +21,7 @@ func (fs *fileSystem) create(r *request, dir *node) error {
 }
 
 // tmpfile makes a file with no name.
-func (fs *fileSystem) tmpfile(r *request, dir *node) error {
+func (fs *nameOps) tmpfile(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.CreateIn](r)
 	attr, err := fs.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask))
 	if err != nil {
@@ -55,7 +55,7 @@ func (n *node) takeCreator(caller thread.ID) bool {
 }
 
 // createOrOpen answers once the file exists.
-func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags uint32, repeated bool) error {
+func (fs *nameOps) createOrOpen(r *request, at place, op fsop.Create, flags uint32, repeated bool) error {
 	for {
 		attr, err := fs.newInode(r, at.dir, op)
 		if err == nil {
@@ -75,7 +75,7 @@ func (fs *fileSystem) createOrOpen(r *request, at place, op fsop.Create, flags u
 
 // openExisting answers a CREATE that another mount came before. The kernel takes the file for new, so it checks no
 // permission and truncates nothing.
-func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated bool) error {
+func (fs *nameOps) openExisting(r *request, at place, flags uint32, repeated bool) error {
 	found, err := fs.client.Lookup(r.Context(), at.dir.ino, at.name)
 	switch {
 	case err != nil:
@@ -112,7 +112,7 @@ func (fs *fileSystem) openExisting(r *request, at place, flags uint32, repeated 
 
 // mayOpenExisting checks the caller. One that cannot be seen, and whose groups or capabilities matter, is left to the kernel,
 // which looks the name up again after ESTALE. It does so only once.
-func (fs *fileSystem) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, repeated bool) error {
+func (fs *nameOps) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, repeated bool) error {
 	may := func(user fsop.User) bool {
 		if fs.client.Facts().SquashRoot {
 			user = user.Squashed()
@@ -137,7 +137,7 @@ func (fs *fileSystem) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, 
 }
 
 // answerCreate gives the kernel a node that has been referenced for it, with the attributes that last returns.
-func (fs *fileSystem) answerCreate(r *request, dir, n *node, flags uint32, last func() (fsop.Attr, error)) error {
+func (fs *nameOps) answerCreate(r *request, dir, n *node, flags uint32, last func() (fsop.Attr, error)) error {
 	opened, err := fs.opened(r, n, flags)
 	var attr fsop.Attr
 	if err == nil {

@@ -18,7 +18,7 @@ type departure struct {
 }
 
 // beginDeparture comes before the rename of a node, which may be nil. Its result comes after the reply, or after a failure.
-func beginDeparture(fs *fileSystem, r *request, n, from, to *node) (end func(made bool)) {
+func beginDeparture(fs *nameOps, r *request, n, from, to *node) (end func(made bool)) {
 	if n == nil || !n.isDir || from.ino == to.ino {
 		return func(bool) {}
 	}
@@ -69,7 +69,7 @@ func (ns *names) awaitRenamer(from *node, hasActed func() bool) {
 }
 
 // kernelsParent returns the folder under which the kernel has another. It takes no lock, and gives zero unless the mount is root's.
-func kernelsParent(fs *fileSystem, n *node) fusedev.NodeID {
+func kernelsParent(fs *nameOps, n *node) fusedev.NodeID {
 	own, err := fs.reachByID(n)
 	if err != nil {
 		return 0

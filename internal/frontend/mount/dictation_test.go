@@ -41,8 +41,8 @@ func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
-				fs, n, f := &fileSystem{services: services{ctx: ctx}}, new(node), &fill{to: pageSize}
-				fs.pages = pages{services: &fs.services, watchdog: &fs.watchdog, stopping: &fs.stopping}
+				fs, n, f := &openFiles{services: &services{ctx: ctx}}, new(node), &fill{to: pageSize}
+				fs.pages = pages{services: fs.services, watchdog: &fs.watchdog, stopping: &fs.stopping}
 				n.used, n.barred, n.sizePush = true, 1, &sizePush{clears: true, leased: true, blocked: true, outlasted: outlasted}
 				go func() {
 					if fs.pages.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {

@@ -15,7 +15,7 @@ import (
 )
 
 // newInode makes an inode under a new name.
-func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
+func (fs *nameOps) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
 	op.Dir = dir.ino
 	if op.Mode&unix.S_ISGID != 0 { // The caller's groups decide whether the bit stays.
 		return fs.client.Create(r.Context(), userOf(r), op)
@@ -27,7 +27,7 @@ func (fs *fileSystem) newInode(r *request, dir *node, op fsop.Create) (attr fsop
 	return attr, err
 }
 
-func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
+func (fs *nameOps) makeEntry(r *request, dir *node, op fsop.Create) error {
 	return fs.changeNames(r, func() error {
 		attr, err := fs.newInode(r, dir, op)
 		if err != nil {
@@ -40,26 +40,26 @@ func (fs *fileSystem) makeEntry(r *request, dir *node, op fsop.Create) error {
 	}, place{dir, op.Name})
 }
 
-func (fs *fileSystem) mknod(r *request, dir *node) error {
+func (fs *nameOps) mknod(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.MknodIn](r)
 	name, _ := fusedev.CutName(rest)
 	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev}.WithUmask(in.Umask))
 }
 
-func (fs *fileSystem) mkdir(r *request, dir *node) error {
+func (fs *nameOps) mkdir(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.MkdirIn](r)
 	name, _ := fusedev.CutName(rest)
 	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777}.WithUmask(in.Umask))
 }
 
-func (fs *fileSystem) symlink(r *request, dir *node) error {
+func (fs *nameOps) symlink(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, rest := fusedev.CutName(rest)
 	target, _ := fusedev.CutName(rest)
 	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFLNK | 0o777, Target: target})
 }
 
-func (fs *fileSystem) link(r *request, dir *node) error {
+func (fs *nameOps) link(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.LinkIn](r)
 	name, _ := fusedev.CutName(rest)
 	ino := fs.inoOf(fusedev.NodeID(in.Oldnodeid)) // it may be a stand-in
@@ -91,7 +91,7 @@ func (fs *fileSystem) link(r *request, dir *node) error {
 	}, place{dir, name})
 }
 
-func (fs *fileSystem) remove(r *request, dir *node) error {
+func (fs *nameOps) remove(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
 	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
@@ -122,7 +122,7 @@ func (fs *fileSystem) remove(r *request, dir *node) error {
 // beginUnlink comes before a change that takes a name from a file, if the kernel has one there. The kernel takes a link off
 // its own count when the caller wakes, and refuses to link a file that then has none. So no reply may take it off first, and
 // the next one waits until the kernel has been seen to have a link.
-func (fs *fileSystem) beginUnlink(r *request, at place) (answered func()) {
+func (fs *nameOps) beginUnlink(r *request, at place) (answered func()) {
 	victim := fs.fileAt(r.Thread(), at)
 	if victim == nil {
 		return func() {}
@@ -151,7 +151,7 @@ func parseRename(r *request) (newDir fusedev.NodeID, flags uint32, names []byte)
 	return r.Inward(in.newDir), 0, names
 }
 
-func (fs *fileSystem) rename(r *request, dir *node) error {
+func (fs *nameOps) rename(r *request, dir *node) error {
 	newID, flags, rest := parseRename(r)
 	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return unix.EINVAL
@@ -243,7 +243,7 @@ const (
 	afterDotDot fsop.Cookie = 2
 )
 
-func (fs *fileSystem) readdir(r *request, dir *node) error {
+func (fs *nameOps) readdir(r *request, dir *node) error {
 	if handleID(r) == restartHandle {
 		return unix.EACCES
 	}

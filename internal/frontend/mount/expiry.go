@@ -51,7 +51,7 @@ func (e *expiries) take() (nodes []*node) {
 	return nodes
 }
 
-func (fs *fileSystem) expireAttrs() {
+func (fs *attributes) expireAttrs() {
 	for clock.Sleep(fs.ctx, watchEvery) == nil {
 		for _, n := range fs.expiries.take() {
 			n.mu.Lock()

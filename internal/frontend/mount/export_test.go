@@ -67,7 +67,7 @@ func init() {
 	}
 
 	lookup := lookupHeld
-	lookupHeld = func(fs *fileSystem, r *request, held place) (fsclient.Found, error) {
+	lookupHeld = func(fs *nameOps, r *request, held place) (fsclient.Found, error) {
 		if isLate(r, LateLookups) {
 			time.Sleep(lateBy)
 		}

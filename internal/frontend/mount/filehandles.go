@@ -15,7 +15,7 @@ var RuleStaleHandles = rule.Declare("a removed inode cannot be opened by its fil
 // looks up "." in it, and then ".." until it reaches a directory that it has (fuse_get_dentry in fs/fuse/inode.c).
 
 // lookupByHandle answers those look-ups, without timeouts.
-func (fs *fileSystem) lookupByHandle(r *request, name string) error {
+func (fs *nameOps) lookupByHandle(r *request, name string) error {
 	id := r.Node()
 	if possible, err := fs.client.MayExist(r.Context(), fs.inoOf(id)); err != nil {
 		return err

@@ -147,7 +147,7 @@ func (ns *names) leasesAbove(n *node) (leases []fsclient.Lease) {
 }
 
 // dropAttrBelow follows the loss of the lease on a directory's parent.
-func (fs *fileSystem) dropAttrBelow(top *node) {
+func (fs *attributes) dropAttrBelow(top *node) {
 	fs.mu.RLock()
 	below := slices.Collect(maps.Keys(top.below))
 	for i := 0; i < len(below); i++ {

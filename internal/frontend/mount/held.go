@@ -29,7 +29,7 @@ type sweptFile struct {
 }
 
 // holdFiles runs for the life of the mount.
-func (fs *fileSystem) holdFiles() {
+func (fs *nameOps) holdFiles() {
 	before := fs.holdInherited()
 	for clock.Sleep(fs.ctx, findHeldEvery) == nil {
 		files, special := fs.filesInKernel()
@@ -68,7 +68,7 @@ func (fs *fileSystem) holdFiles() {
 }
 
 // holdInherited holds every file that a predecessor may have held, at once: the next restart may come before a sweep has told them apart.
-func (fs *fileSystem) holdInherited() map[*node]sweptFile {
+func (fs *nameOps) holdInherited() map[*node]sweptFile {
 	if !fs.state.Inherited() {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (fs *fileSystem) holdInherited() map[*node]sweptFile {
 }
 
 // filesInKernel leaves out folders. Special files have no bytes, so they can be held for as long as they are cached.
-func (fs *fileSystem) filesInKernel() (files map[*node]sweptFile, special map[*node]bool) {
+func (fs *nameOps) filesInKernel() (files map[*node]sweptFile, special map[*node]bool) {
 	files, special = map[*node]sweptFile{}, map[*node]bool{}
 	fs.mu.RLock()
 	for _, n := range fs.nodes {

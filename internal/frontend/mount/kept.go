@@ -42,7 +42,7 @@ func (s *State) freeKept(place int64) {
 }
 
 // keep makes a write-back outlast this process. It needs n.mu.
-func (fs *fileSystem) keep(n *node, w *writeBack, data []byte) error {
+func (fs *openFiles) keep(n *node, w *writeBack, data []byte) error {
 	saved := keptRecord{n.id, fs.state.keptSoFar.Add(1), w.from, uint32(len(data)), n.storer.UID, n.storer.GID}
 	if _, err := fs.state.kept.WriteAt(data, saved.place()); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (fs *fileSystem) keep(n *node, w *writeBack, data []byte) error {
 }
 
 // discardKept needs n.mu.
-func (fs *fileSystem) discardKept(n *node, k *keptWriteBack) {
+func (fs *openFiles) discardKept(n *node, k *keptWriteBack) {
 	k.record.Delete() // first, or a successor could send it after a later change
 	fs.state.freeKept(k.place())
 	n.kept.Add(-1)
@@ -62,7 +62,7 @@ func (fs *fileSystem) discardKept(n *node, k *keptWriteBack) {
 }
 
 // inheritKept returns what predecessors have kept of each file, oldest first.
-func (fs *fileSystem) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
+func (fs *openFiles) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
 	var all []*keptWriteBack
 	for record, saved := range keptRecords.All(fs.state.ledger) {
 		all = append(all, &keptWriteBack{saved, record})
@@ -77,7 +77,7 @@ func (fs *fileSystem) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
 }
 
 // sendKept needs n.mu, and the write lease that the predecessor had.
-func (fs *fileSystem) sendKept(n *node, k *keptWriteBack) {
+func (fs *openFiles) sendKept(n *node, k *keptWriteBack) {
 	data := make([]byte, k.Length)
 	fs.state.readKept(data, k.place())
 	fs.beginWriteBack(n, data, k.Offset).kept = k

@@ -10,7 +10,7 @@ import (
 // lookAhead is for a walk through a folder that this mount's other threads are changing too. The kernel is about to lock the
 // folder, and then to look the call's names up. So they are leased now, while those threads can go on. These are ordinary
 // look-ups, so a wrong guess costs only its message.
-func lookAhead(fs *fileSystem, r *request, dir *node, call thread.Call) {
+func lookAhead(fs *nameOps, r *request, dir *node, call thread.Call) {
 	if dir.lockedUntil.Load() < int64(leaseClock.Now()) {
 		return
 	}

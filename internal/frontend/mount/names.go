@@ -66,7 +66,7 @@ func newNames(shared *services, state *State, refreshOwners func(*node)) *names 
 // replyToLookup is where tests hold a reply back.
 var replyToLookup = (*request).ReplyCached
 
-func (fs *fileSystem) lookup(r *request, dir *node) error {
+func (fs *nameOps) lookup(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
 	if len(name) > fsop.MaxName {
@@ -182,7 +182,7 @@ func (fs *fileSystem) lookup(r *request, dir *node) error {
 }
 
 // inodeOf returns attributes for a LOOKUP reply. Unleased ones get no timeout there, so stat will not see them.
-func (fs *fileSystem) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.Inode, fsclient.Lease, error) {
+func (fs *nameOps) inodeOf(ctx context.Context, found *fsclient.Found) (fsop.Inode, fsclient.Lease, error) {
 	if found.Inode != nil {
 		return *found.Inode, found.InodeLease, nil
 	}

@@ -39,7 +39,7 @@ type openFolder struct {
 }
 
 // opendir must be answered, or the kernel would cache listings, and it keeps one that arrives after its invalidation.
-func (fs *fileSystem) opendir(r *request, dir *node) error {
+func (fs *nameOps) opendir(r *request, dir *node) error {
 	if isOwn(r) { // it must not wait for the cluster
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
 		return nil
@@ -72,14 +72,14 @@ func (fs *fileSystem) opendir(r *request, dir *node) error {
 	return nil
 }
 
-func (fs *fileSystem) releasedir(r *request, dir *node) error {
+func (fs *nameOps) releasedir(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
 	fs.removeOpen(dir, in.Fh)
 	return acknowledge(r, nil)
 }
 
 // addOpen needs fs.mu.
-func (fs *fileSystem) addOpen(dir *node, handle uint64, record *ledger.Record[folderRecord]) {
+func (fs *attributes) addOpen(dir *node, handle uint64, record *ledger.Record[folderRecord]) {
 	if dir.opens == nil {
 		dir.opens = map[uint64]*ledger.Record[folderRecord]{}
 	}
@@ -87,7 +87,7 @@ func (fs *fileSystem) addOpen(dir *node, handle uint64, record *ledger.Record[fo
 	dir.hasOpens.Store(true)
 }
 
-func (fs *fileSystem) removeOpen(dir *node, handle uint64) {
+func (fs *attributes) removeOpen(dir *node, handle uint64) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if record := dir.opens[handle]; record != nil {
@@ -101,7 +101,7 @@ func (fs *fileSystem) removeOpen(dir *node, handle uint64) {
 }
 
 // restoreOpenFolders needs fs.mu.
-func (fs *fileSystem) restoreOpenFolders() {
+func (fs *attributes) restoreOpenFolders() {
 	for record, r := range folderRecords.All(fs.state.ledger) {
 		if dir := fs.nodes[r.Dir]; dir != nil {
 			fs.addOpen(dir, r.Handle, record)
@@ -112,7 +112,7 @@ func (fs *fileSystem) restoreOpenFolders() {
 }
 
 // coverOwners asks for the lease on a directory's owners if it has none, and gives them to the kernel.
-func (fs *fileSystem) coverOwners(ctx context.Context, dir *node) error {
+func (fs *attributes) coverOwners(ctx context.Context, dir *node) error {
 	dir.mu.Lock()
 	leased := dir.ownersLease.Until() > leaseClock.Now()
 	dir.mu.Unlock()
@@ -133,7 +133,7 @@ func (fs *fileSystem) coverOwners(ctx context.Context, dir *node) error {
 }
 
 // revokeOwners takes another lease if the directory is open. If that fails, the sweep tries again.
-func (fs *fileSystem) revokeOwners(dir *node) {
+func (fs *attributes) revokeOwners(dir *node) {
 	fs.mu.RLock()
 	open := len(dir.opens) > 0
 	fs.mu.RUnlock()
@@ -145,7 +145,7 @@ func (fs *fileSystem) revokeOwners(dir *node) {
 }
 
 // tellTwins follows this mount's own change of a directory's attributes. That revokes no lease here, and its reply is for one node.
-func (fs *fileSystem) tellTwins(dir *node, attr *fsop.Attr) {
+func (fs *attributes) tellTwins(dir *node, attr *fsop.Attr) {
 	for _, twin := range fs.nodesOf(dir.ino) {
 		if twin != dir {
 			twin.mu.Lock()
@@ -157,7 +157,7 @@ func (fs *fileSystem) tellTwins(dir *node, attr *fsop.Attr) {
 }
 
 // keepOwnersLeased is the sweep's.
-func (fs *fileSystem) keepOwnersLeased() {
+func (fs *attributes) keepOwnersLeased() {
 	fs.mu.RLock()
 	open := slices.Collect(maps.Keys(fs.openFolders))
 	fs.mu.RUnlock()

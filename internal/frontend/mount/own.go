@@ -34,7 +34,7 @@ func isOwn(r *request) bool { return r.Pid != 0 && unix.Tgkill(processID, int(r.
 func pathOf(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
 
 // reopenRoot is OpenRoot with other flags than O_PATH.
-func (fs *fileSystem) reopenRoot(flags int) (int, error) {
+func (fs *selfCalls) reopenRoot(flags int) (int, error) {
 	root, err := fs.conn.OpenRoot()
 	if err != nil {
 		return 0, err
@@ -48,7 +48,7 @@ var ownTurns = make(chan struct{}, 64)
 
 // openOwn opens a file. While the kernel lacks the mount's own folder, the way there takes the root's lock, whose holder may
 // be waiting for this very call. So that wait is bounded, and a handle, which takes no lock, comes next.
-func (fs *fileSystem) openOwn(n *node, flags int) (int, error) {
+func (fs *selfCalls) openOwn(n *node, flags int) (int, error) {
 	ownTurns <- struct{}{}
 	defer func() { <-ownTurns }()
 	byName, abandon := openAside(func() (int, error) { return fs.openByName(n, flags) })
@@ -72,7 +72,7 @@ func (fs *fileSystem) openOwn(n *node, flags int) (int, error) {
 }
 
 // openOwnAtOnce is openOwn for a lapse, which has no time for that wait.
-func (fs *fileSystem) openOwnAtOnce(n *node, flags int) (int, error) {
+func (fs *selfCalls) openOwnAtOnce(n *node, flags int) (int, error) {
 	ownTurns <- struct{}{}
 	own, err := fs.openByHandle(n, flags)
 	if <-ownTurns; err != nil {
@@ -112,7 +112,7 @@ func openAside(open func() (int, error)) (result <-chan opened, abandon func()) 
 }
 
 // openByHandle fails with EPERM unless the mount is root's, and with ESTALE if the kernel lacks the node.
-func (fs *fileSystem) openByHandle(n *node, flags int) (int, error) {
+func (fs *selfCalls) openByHandle(n *node, flags int) (int, error) {
 	if !RuleHandles.Kept() {
 		return 0, unix.EPERM
 	}
@@ -126,7 +126,7 @@ func (fs *fileSystem) openByHandle(n *node, flags int) (int, error) {
 	return unix.OpenByHandleAt(root, fs.identity.Generation.fileHandle(fs.conn, n.id), flags|unix.O_CLOEXEC)
 }
 
-func (fs *fileSystem) openByName(n *node, flags int) (int, error) {
+func (fs *selfCalls) openByName(n *node, flags int) (int, error) {
 	fs.ownCalls.Add(1)
 	defer fs.ownCalls.Add(-1)
 	root, err := fs.conn.OpenRoot()
@@ -138,7 +138,7 @@ func (fs *fileSystem) openByName(n *node, flags int) (int, error) {
 }
 
 // kernelStat returns the attributes that the kernel has of an inode.
-func (fs *fileSystem) kernelStat(n *node) (stat unix.Statx_t, _ error) {
+func (fs *selfCalls) kernelStat(n *node) (stat unix.Statx_t, _ error) {
 	own, err := fs.reachByID(n)
 	if err != nil {
 		return stat, err
@@ -148,7 +148,7 @@ func (fs *fileSystem) kernelStat(n *node) (stat unix.Statx_t, _ error) {
 	return stat, err
 }
 
-func (fs *fileSystem) sizeOf(own, sync int) (uint64, error) {
+func (fs *selfCalls) sizeOf(own, sync int) (uint64, error) {
 	fs.ownCalls.Add(1)
 	defer fs.ownCalls.Add(-1)
 	var stat unix.Statx_t
@@ -158,7 +158,7 @@ func (fs *fileSystem) sizeOf(own, sync int) (uint64, error) {
 
 // awaitInodeLock makes a call that takes the inode's lock in the kernel, and is then refused. It reports false if the
 // kernel may have the inode, and the mount cannot reach it.
-func (fs *fileSystem) awaitInodeLock(n *node) (locked bool) {
+func (fs *selfCalls) awaitInodeLock(n *node) (locked bool) {
 	shunned := fs.conn.ShunsDir.Load()
 	own, err := fs.openOwn(n, unix.O_PATH)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 // in it can change any more, and the mount answers for it: it is empty, and has the attributes that the kernel last got.
 
 // answerIfPurged follows a request that has failed with ESTALE.
-func (fs *fileSystem) answerIfPurged(r *request, n *node, stale error) error {
+func (fs *nameOps) answerIfPurged(r *request, n *node, stale error) error {
 	if !fs.isPurged(r, n) {
 		return stale
 	}
@@ -32,7 +32,7 @@ func (fs *fileSystem) answerIfPurged(r *request, n *node, stale error) error {
 	return nil
 }
 
-func (fs *fileSystem) isPurged(r *request, n *node) bool {
+func (fs *nameOps) isPurged(r *request, n *node) bool {
 	if !n.isDir {
 		return false
 	}
@@ -41,7 +41,7 @@ func (fs *fileSystem) isPurged(r *request, n *node) bool {
 }
 
 // attrOfPurged asks the kernel for what only a predecessor has told it.
-func (fs *fileSystem) attrOfPurged(n *node) (_ fuse.Attr, known bool) {
+func (fs *nameOps) attrOfPurged(n *node) (_ fuse.Attr, known bool) {
 	n.mu.Lock()
 	last, confirmed := n.inode.Attr, n.confirmed
 	n.mu.Unlock()

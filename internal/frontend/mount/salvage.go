@@ -39,7 +39,7 @@ func expectAt(client *fsclient.Client, at slot, file *node) {
 
 // checkKept fails with EIO if a salvage may have given up changes that were made through the handle. A salvage outlasts
 // every lease, so it waits for the cluster only if the one on the file's size has run out.
-func (fs *fileSystem) checkKept(r *request, h *handle) error {
+func (fs *openFiles) checkKept(r *request, h *handle) error {
 	if !h.writes() {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (n *node) newestVersion() ident.Pos {
 
 // checkKeptAtClose waits for the cluster only in a process that may have changed the file, and that will see the result.
 // Others, such as a child that closes what it has inherited, learn of a salvage once the mount has heard from the shard.
-func (fs *fileSystem) checkKeptAtClose(r *request, h *handle, closer uint64) error {
+func (fs *openFiles) checkKeptAtClose(r *request, h *handle, closer uint64) error {
 	switch {
 	case !h.writes():
 		return nil

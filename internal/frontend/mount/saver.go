@@ -35,7 +35,7 @@ const (
 
 // saver keeps and sends the unsaved writes of a mount. What it knows of one file is that node's unsaved, under n.mu.
 type saver struct {
-	fs    *fileSystem
+	fs    *openFiles
 	limit int64        // It is zero unless the mount has the option. A predecessor's writes are saved all the same.
 	bytes atomic.Int64 // Each run also counts for a page.
 	files atomic.Int64 // This many have a record.
@@ -175,7 +175,7 @@ func (s *saver) sendDue(n *node) {
 var runBuffers = sync.Pool{New: func() any { return new([fusedev.MaxIO]byte) }}
 
 // beforeSaving lets a test hold a run back.
-var beforeSaving = func(*fileSystem) {}
+var beforeSaving = func(*openFiles) {}
 
 // send saves a run. If the mount stops first, the run stays as it is.
 func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fsclient.Numbered) {

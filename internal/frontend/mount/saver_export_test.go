@@ -17,7 +17,7 @@ var RulePromptSaves = rule.Declare("unsaved writes are sent at once")
 func HoldSaves(dir string) string { return dir + ".hold-saves" }
 
 func init() {
-	beforeSaving = func(fs *fileSystem) {
+	beforeSaving = func(fs *openFiles) {
 		for held := !RulePromptSaves.Kept(); held; {
 			time.Sleep(20 * time.Millisecond)
 			_, err := os.Lstat(HoldSaves(fs.identity.Dir))

@@ -31,7 +31,7 @@ func squashingBars(r *request, attr *fsop.Attr, want uint32) bool {
 }
 
 // checkSquashed refuses a caller who needs root's rights for some permissions.
-func (fs *fileSystem) checkSquashed(r *request, n *node, want uint32) error {
+func (fs *attributes) checkSquashed(r *request, n *node, want uint32) error {
 	if !fs.client.Facts().SquashRoot {
 		return nil
 	}
@@ -48,16 +48,16 @@ func (fs *fileSystem) checkSquashed(r *request, n *node, want uint32) error {
 
 // isClosedToRoot reports whether a node is a directory that a squashed root may not enter. The kernel must ask before each
 // check of that. It needs n.mu.
-func (fs *fileSystem) isClosedToRoot(n *node) bool {
+func (fs *attributes) isClosedToRoot(n *node) bool {
 	return n.isDir && fs.client.Facts().SquashRoot && !openToAll(&n.inode.Attr, unix.X_OK)
 }
 
-func (fs *fileSystem) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {
+func (fs *attributes) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {
 	inode, lease, err := fs.client.Stat(ctx, ino)
 	return inode.Attr, lease, err
 }
 
-func (fs *fileSystem) checkSquashedXattr(r *request, n *node, name string) error {
+func (fs *attributes) checkSquashedXattr(r *request, n *node, name string) error {
 	switch {
 	case strings.HasPrefix(name, "user."):
 		return fs.checkSquashed(r, n, unix.R_OK)
@@ -70,7 +70,7 @@ func (fs *fileSystem) checkSquashedXattr(r *request, n *node, name string) error
 // barsLookup checks one step of a path. An error would make the kernel drop the name for everybody, so that getcwd failed
 // in it and the mounts below it were detached. So where the kernel has the inode the look-up is answered, but barred: the
 // caller's next request about that inode is refused instead. That is only for a call which keeps nothing of what it finds.
-func (fs *fileSystem) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
+func (fs *nameOps) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
 	if fs.client.Facts().SquashRoot && t.isBarredFrom(dir.id) {
 		err = unix.EACCES
 	} else {
@@ -93,7 +93,7 @@ func (fs *fileSystem) barsLookup(r *request, t *trail, dir *node, found *fsclien
 const regainNameAfter = 20 * time.Millisecond
 
 // regainName has the mount look a directory up again, so that getcwd works in it.
-func (fs *fileSystem) regainName(n *node) {
+func (fs *nameOps) regainName(n *node) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	n.unwalked = true
@@ -101,7 +101,7 @@ func (fs *fileSystem) regainName(n *node) {
 }
 
 // checkSquashedLink refuses root a link to a file that Linux would not let nobody make (may_linkat in fs/namei.c).
-func (fs *fileSystem) checkSquashedLink(r *request, n *node) error {
+func (fs *nameOps) checkSquashedLink(r *request, n *node) error {
 	if r.Uid != 0 || n.lastAttr().UID == fsop.Nobody {
 		return nil
 	}
@@ -112,7 +112,7 @@ func (fs *fileSystem) checkSquashedLink(r *request, n *node) error {
 }
 
 // followsDeniedLookup reports whether a request follows a barred look-up of its inode.
-func (fs *fileSystem) followsDeniedLookup(r *request) bool {
+func (fs *nameOps) followsDeniedLookup(r *request) bool {
 	switch r.Op() {
 	case fusedev.Getattr, fusedev.Setattr, fusedev.Open, fusedev.Opendir, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
 		return fs.client.Facts().SquashRoot && fs.trailOf(r.Thread()).isBarredFrom(r.Node())

@@ -56,7 +56,7 @@ func standInFor(ino ident.Ino, before sighting) fusedev.NodeID {
 var standInSeed = maphash.MakeSeed()
 
 // mayBeHeld reports whether the caller of a look-up is holding what it has found under a name that no longer stands for it.
-func (fs *fileSystem) mayBeHeld(r *request, t *trail, found *fsclient.Found, at place) (holding, error) {
+func (fs *nameOps) mayBeHeld(r *request, t *trail, found *fsclient.Found, at place) (holding, error) {
 	if !RuleStandIn.Kept() {
 		return notHeld, nil
 	}
@@ -106,7 +106,7 @@ func (ns *names) isOnlyInTheWay(r *request, dir ident.Ino, at place) bool {
 }
 
 // mayBeHeldUnseen takes any unseen caller's sighting for this one's, until that directory's lock has been seen free.
-func (fs *fileSystem) mayBeHeldUnseen(r *request, found *fsclient.Found, at place) (holding, error) {
+func (fs *nameOps) mayBeHeldUnseen(r *request, found *fsclient.Found, at place) (holding, error) {
 	var timeout <-chan time.Time
 	for _, s := range fs.unseenSightings(found.Ino) {
 		if s.slot == at.slot() || !s.mayBeInUse() {
@@ -168,7 +168,7 @@ func (ns *names) awaitDirLockUntil(dir *node, end <-chan time.Time) bool {
 }
 
 // bothStand reports whether an earlier name stood for an inode at the same time as the one under which it has been found.
-func (fs *fileSystem) bothStand(r *request, held sighting, found *fsclient.Found, at place) (bool, error) {
+func (fs *nameOps) bothStand(r *request, held sighting, found *fsclient.Found, at place) (bool, error) {
 	if held.name == "" {
 		return false, nil
 	}
@@ -203,12 +203,12 @@ func (fs *fileSystem) bothStand(r *request, held sighting, found *fsclient.Found
 }
 
 // lookupHeld is where tests let time pass.
-var lookupHeld = func(fs *fileSystem, r *request, held place) (fsclient.Found, error) {
+var lookupHeld = func(fs *nameOps, r *request, held place) (fsclient.Found, error) {
 	return fs.client.Lookup(r.Context(), held.dir.ino, held.name)
 }
 
 // answerStandIn serves what needs no state, for a caller that was in no rename after all.
-func (fs *fileSystem) answerStandIn(r *request) error {
+func (fs *nameOps) answerStandIn(r *request) error {
 	n := &node{id: r.Node(), ino: fs.inoOf(r.Node())}
 	switch op := r.Op(); op {
 	case fusedev.Getattr:
@@ -222,10 +222,10 @@ func (fs *fileSystem) answerStandIn(r *request) error {
 		}
 	case fusedev.Setattr:
 		if in, _ := fusedev.Parse[fuse.SetAttrIn](r); in.Valid&fuse.FATTR_SIZE == 0 {
-			return fs.setattr(r, n)
+			return fs.dispatch(fusedev.Setattr, r, n)
 		}
 	case fusedev.Readlink, fusedev.Statfs, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
-		return operations[op](fs, r, n)
+		return fs.dispatch(op, r, n)
 	}
 	return fs.refuseStandIn(r, n.ino)
 }

@@ -63,7 +63,7 @@ func isCutOffUtility(client *fsclient.Client, r *request) bool {
 }
 
 // answerCutOffUtility answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
-func answerCutOffUtility(fs *fileSystem, r *request, root *node) bool {
+func answerCutOffUtility(fs *nameOps, r *request, root *node) bool {
 	if !isCutOffUtility(fs.client, r) || fs.conn.DropAttr(root.id) != nil {
 		return false
 	}

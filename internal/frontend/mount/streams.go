@@ -25,7 +25,7 @@ type trial struct {
 }
 
 // tryStream starts a trial of a handle that is opened for reading, and reports whether a stream is expected.
-func (fs *fileSystem) tryStream(n *node, h *handle) bool {
+func (fs *openFiles) tryStream(n *node, h *handle) bool {
 	n.mu.Lock()
 	size, again := n.size, n.wasRead
 	n.wasRead = true
