@@ -6,7 +6,7 @@
 
 **Cause.** A punch holds the write lease until the kernel has cleared its pages. Here it waited for a fill that waited for the lease ([M28](M28-a-fault-waits-out-its-own-mounts-lease.md)). After 3 s of silence the mount took the call for over, and gave the lease up. The fill then brought the other worker's bytes, and the kernel cleared them. A starved caller, or a cut that costs the lease, has the same end.
 
-**Fix.** M28 ends the circle. Besides, the mount keeps a punch's range until the inode's lock has passed on (`awaitPunch` in `frontend/mount/writes.go`). If the lease has gone by then, a fill with other bytes than zeros in that range waits 500 ms for the end of the punch, and is then refused. Pages that were filled before the punch's answer came are dropped.
+**Fix.** M28 ends the circle. Besides, the mount keeps a punch's range until the inode's lock has passed on (`awaitPunch` in `frontend/mount/wholecalls.go`). If the lease has gone by then, a fill with other bytes than zeros in that range waits 500 ms for the end of the punch, and is then refused. Pages that were filled before the punch's answer came are dropped.
 
 **Passed over.** Never giving way, which a cut does not ask about. Making the punch again, which could undo a write that came after its call. Dropping the page after the punch, since a store can come first.
 

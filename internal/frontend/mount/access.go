@@ -196,17 +196,6 @@ func (fs *attributes) reach(n *node) (int, error) {
 	return 0, unix.ESTALE
 }
 
-// reachByID needs no lock. For a directory it fails with EPERM unless the mount is root's.
-func (fs *selfCalls) reachByID(n *node) (int, error) {
-	if !n.isDir {
-		return fs.openOwn(n, unix.O_PATH)
-	}
-	if n.id == fusedev.RootID {
-		return fs.conn.OpenRoot()
-	}
-	return fs.openByHandle(n, unix.O_PATH|unix.O_DIRECTORY)
-}
-
 // answerPush gives back the size and the links that the kernel has now. If they change, it discards the reply.
 func (fs *attributes) answerPush(r *request, n *node) bool {
 	n.mu.Lock()

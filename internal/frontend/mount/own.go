@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -137,6 +140,17 @@ func (fs *selfCalls) openByName(n *node, flags int) (int, error) {
 	return unix.Openat(root, ownName+"/"+strconv.FormatUint(uint64(n.id), 10), flags|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0)
 }
 
+// reachByID needs no lock. For a directory it fails with EPERM unless the mount is root's.
+func (fs *selfCalls) reachByID(n *node) (int, error) {
+	if !n.isDir {
+		return fs.openOwn(n, unix.O_PATH)
+	}
+	if n.id == fusedev.RootID {
+		return fs.conn.OpenRoot()
+	}
+	return fs.openByHandle(n, unix.O_PATH|unix.O_DIRECTORY)
+}
+
 // kernelStat returns the attributes that the kernel has of an inode.
 func (fs *selfCalls) kernelStat(n *node) (stat unix.Statx_t, _ error) {
 	own, err := fs.reachByID(n)
@@ -252,4 +266,28 @@ func (fs *fileSystem) answerOwnGetattr(r *request, n *node) {
 func isDot(r *request) bool {
 	_, name := fusedev.Parse[fuse.InHeader](r)
 	return name[0] == '.'
+}
+
+// actFor comes before each use of a caller's memory. The page faults of that then end when the caller gives up, who could
+// not be killed otherwise.
+func (fs *selfCalls) actFor(r *request) (done func()) {
+	runtime.LockOSThread()
+	self := thread.ID(unix.Gettid())
+	fs.actingFor.Store(self, r.Context())
+	return func() {
+		fs.actingFor.Delete(self)
+		runtime.UnlockOSThread()
+	}
+}
+
+// fillContext returns the context of a fill, which actFor may have caused.
+func (fs *selfCalls) fillContext(r *request) (context.Context, func()) {
+	value, _ := fs.actingFor.Load(r.Thread())
+	callers, ok := value.(context.Context)
+	if !ok {
+		return r.Context(), func() {}
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	stop := context.AfterFunc(callers, cancel)
+	return ctx, func() { stop(); cancel() }
 }
