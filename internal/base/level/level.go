@@ -17,17 +17,20 @@ type Level uint8
 const (
 	// Oldest is the level of release 0.3.0.
 	Oldest Level = 3
-	// Previous is the level of release 0.4.0.
-	Previous Level = 4
+	// Four is the level of release 0.4.0.
+	Four Level = 4
+	// Previous is the level of release 0.5.0.
+	Previous Level = 5
 	// Current is the level of this release.
-	Current Level = 5
+	Current Level = 6
 )
 
 // These name the releases of the levels. A package's build replaces Release with its own version.
 const (
 	OldestRelease   = "0.3.0"
-	PreviousRelease = "0.4.0"
-	Release         = "0.5.0-dev"
+	FourRelease     = "0.4.0"
+	PreviousRelease = "0.5.0"
+	Release         = "0.6.0-dev"
 )
 
 // OfRelease returns the level of the release that a program calls itself. Any name but an earlier release's counts as this one's.
@@ -35,6 +38,8 @@ func OfRelease(name string) Level {
 	switch {
 	case strings.HasPrefix(name, OldestRelease):
 		return Oldest
+	case strings.HasPrefix(name, FourRelease):
+		return Four
 	case strings.HasPrefix(name, PreviousRelease):
 		return Previous
 	}

@@ -26,10 +26,10 @@ func TestAClosedGateNamesTheFeatureAndTheCure(t *testing.T) {
 }
 
 func TestAGateOpensAtItsOwnLevel(t *testing.T) {
-	if !level.Snapshots.Open(level.Previous) || !level.Fingerprints.Open(level.Current) {
+	if !level.Snapshots.Open(level.Four) || !level.Fingerprints.Open(level.Current) {
 		t.Error("a gate is closed at its own level")
 	}
-	if err := level.Fingerprints.Check(level.Previous); err == nil || !strings.Contains(err.Error(), "at level 4, and needs level 5") {
+	if err := level.Fingerprints.Check(level.Four); err == nil || !strings.Contains(err.Error(), "at level 4, and needs level 5") {
 		t.Errorf("a gate of level 5 gives %v at level 4", err)
 	}
 }

@@ -116,7 +116,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 		named = c.life.current()
 		token = withLife(token, named)
 	}
-	if version >= level.Previous {
+	if version >= level.Four {
 		token += " " + c.build.word(c.zone)
 	}
 	if err := writeGreeting(l.tls, version, 0, preamble+token+" "+c.name); err != nil {
@@ -160,7 +160,7 @@ func (s *Server) greetClient(c *serverConn) error {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
-		if c.build = oldestBuild; version >= level.Previous {
+		if c.build = oldestBuild; version >= level.Four {
 			var word string
 			word, name, _ = strings.Cut(name, " ")
 			c.build, c.zone = parseBuild(word)

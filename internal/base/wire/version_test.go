@@ -32,7 +32,7 @@ func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 				defer client.Close()
 				via, want := f.detour(client, "worker", anyAddr), "9 & 9"
 				if slices.Contains(old, "via") {
-					wire.SpeakVersion(via.Server, level.Previous)
+					wire.SpeakVersion(via.Server, level.Four)
 				}
 				if slices.Contains(old, "n") {
 					wire.SpeakVersion(f.node.Server, level.Oldest)

@@ -70,7 +70,7 @@ func TestNoFolderDodgesThePublishingWalkWhileItsOwnerForgets(t *testing.T) {
 }
 
 func TestNoFolderDodgesThePublishingWalkBeforeTheUpgrade(t *testing.T) {
-	publishBesideADodger(t, level.Previous)
+	publishBesideADodger(t, level.Four)
 	defer fsclient.PretendOldOwners()()
-	publishBesideADodger(t, level.Previous)
+	publishBesideADodger(t, level.Four)
 }

@@ -75,7 +75,7 @@ func TestMountsOfEarlierReleasesPublishWholeFiles(t *testing.T) {
 	a.makeImmutable(".", "--when-read-only")
 	made := a.open("new", os.O_WRONLY|os.O_CREATE)
 	must(t, made.Chmod(0o444))
-	oldest, previous := a.mountedBy(t, cluster, level.Oldest), a.mountedBy(t, cluster, level.Previous)
+	oldest, previous := a.mountedBy(t, cluster, level.Oldest), a.mountedBy(t, cluster, level.Four)
 
 	copied := oldest.open("copied", os.O_WRONLY|os.O_CREATE)
 	for range 2 {
@@ -111,7 +111,7 @@ func TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease(t *test
 	ctx, c, a, shoal := ownCluster(t)
 	a.mkdirs("published")
 	shoal("immutable", "/published", "--when-read-only")
-	made := a.below("published").mountedBy(t, c, level.Previous).open("wood", os.O_WRONLY|os.O_CREATE)
+	made := a.below("published").mountedBy(t, c, level.Four).open("wood", os.O_WRONLY|os.O_CREATE)
 	add(t, made, "first half")
 	must(t, errors.Join(made.Chmod(0o444), c.Fault(ctx, devcluster.Kill, "nodes"), c.Fault(ctx, devcluster.Start, "nodes")))
 	a.stat("published/wood")
@@ -134,7 +134,7 @@ func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
 	needRoot(t)
 	a, _ := twoMounts(t)
 	a.makeImmutable(".", "--when-read-only")
-	installed := devtest.ReleasedBinary(t, level.Previous)
+	installed := devtest.ReleasedBinary(t, level.Four)
 	b := a.mountedByProgram(t, cluster, installed, cluster.CredentialFile(creds.Client))
 	must(t, unix.Mknod(b.path("by mknod"), unix.S_IFREG|0o644, 0))
 	made := map[string]*os.File{}

@@ -30,6 +30,6 @@ func TestTheOpenForARestartListsNothingToASquashedRoot(t *testing.T) {
 
 func TestRootRestartsASquashingMountOfThePreviousReleaseWhoseTopOnlyRootMayRead(t *testing.T) {
 	knownbug.Open(t, "F40", "name a folder in it that can be read")
-	farm := closedToNobody(t).mountedByProgram(t, cluster, devtest.ReleasedBinary(t, level.Previous), issue(t, squashing))
+	farm := closedToNobody(t).mountedByProgram(t, cluster, devtest.ReleasedBinary(t, level.Four), issue(t, squashing))
 	must(t, mount.Restart(t.Context(), farm.root))
 }

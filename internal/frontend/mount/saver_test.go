@@ -316,7 +316,7 @@ func (f folder) statFresh() (os.FileInfo, error) { return os.Stat(f.path(fmt.Spr
 
 func TestAFileThatWasRewrittenBeforeALossWasKnownIsRenamedBeforeFinalizing(t *testing.T) {
 	knownbug.Open(t, "F33", "the rename's error is rename")
-	a, b := beforeFinalizing(t, level.Previous, "plain", mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	a, b := beforeFinalizing(t, level.Four, "plain", mount.RuleSaveAtOnce, mount.RulePromptSaves)
 	release := b.holdSaves()
 	frame := b.startFrame("frame", os.O_WRONLY)
 	add(t, frame, "lost")

@@ -49,8 +49,8 @@ func upgradeScenario(name, about string, trial func(*upgrade)) scenario {
 
 // releaseOf tells which of the two earlier releases a program is. Only the later one is sure to know its own name.
 func releaseOf(program string) string {
-	if version, _ := exec.Command(program, "version").Output(); bytes.HasPrefix(version, []byte("shoal "+level.PreviousRelease)) {
-		return level.PreviousRelease
+	if version, _ := exec.Command(program, "version").Output(); bytes.HasPrefix(version, []byte("shoal "+level.FourRelease)) {
+		return level.FourRelease
 	}
 	return level.OldestRelease // If it cannot be run, the cluster's start says so.
 }

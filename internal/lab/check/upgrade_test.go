@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnUpgradeFromThePreviousReleaseKeepsThePromises(t *testing.T) {
-	upgradeFrom(t, level.Previous)
+	upgradeFrom(t, level.Four)
 }
 
 func TestAnUpgradeFromTheOldestReleaseKeepsThePromises(t *testing.T) { upgradeFrom(t, level.Oldest) }

@@ -65,7 +65,7 @@ func (s *sight) upgrade() Upgrade {
 // releaseOf names the release of a node. One of 0.3.0 may have been built without its name, but its level tells.
 func (s *sight) releaseOf(node int) string {
 	report := &s.nodes[node].Reply.Report
-	if report.Serial != 0 && report.Knows < level.Previous {
+	if report.Serial != 0 && report.Knows < level.Four {
 		return level.OldestRelease
 	}
 	return cmp.Or(report.Release, unknownRelease)
@@ -99,7 +99,7 @@ func (s *sight) clientBuilds() map[planner.Build]int {
 // fields that it does not know from each report that it passes on, so all its peers seem old too.
 func (c *Cluster) lookAgainThroughNewNode(ctx context.Context, survey *control.Survey) *control.Survey {
 	hasNew := func(s *control.Survey) bool {
-		return slices.ContainsFunc(s.Nodes, func(n control.Sighting) bool { return n.Reply.Report.Knows >= level.Previous })
+		return slices.ContainsFunc(s.Nodes, func(n control.Sighting) bool { return n.Reply.Report.Knows >= level.Four })
 	}
 	nodes := survey.Delta.Config.Nodes
 	if hasNew(survey) || len(nodes) != len(survey.Nodes) {

@@ -71,7 +71,7 @@ func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) { searchChmodsOfLi
 
 func TestAChmodOfALinkFromBeforeTheUpgradeHasItsPath(t *testing.T) {
 	knownbug.Open(t, "Q19", "a chmod is not found")
-	searchChmodsOfLinks(t, level.Previous)
+	searchChmodsOfLinks(t, level.Four)
 }
 
 func searchChmodsOfLinks(t *testing.T, at level.Level) {

@@ -50,7 +50,7 @@ func TestAHalfMovedFileIsPublishedJustInAFolderForThat(t *testing.T) {
 }
 
 func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Four}, func(w *world) {
 		dirs := w.apart(2)
 		file := w.put(dirs[0], "frame", 1)
 		_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: dirs[1], Name: "frame", Ino: file})
@@ -68,7 +68,7 @@ func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
 
 func TestARepairLeavesTheMarkFromBeforeTheUpgradeOfAHalfLinkedFile(t *testing.T) {
 	knownbug.Open(t, "D39", "has lost its own mark")
-	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Four}, func(w *world) {
 		dirs := w.apart(3)
 		library, work, file := dirs[0], dirs[1], w.put(dirs[2], "frame", 1)
 		w.rename(dirs[2], "frame", work)

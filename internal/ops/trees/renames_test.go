@@ -86,7 +86,7 @@ func TestARemovalFollowsNoFolderOutOfItsTree(t *testing.T) {
 
 func TestARemovalFollowsNoFolderOutOfItsTreeBeforeTheUpgrade(t *testing.T) {
 	knownbug.Open(t, "D2", "the folder that was moved out is harmed")
-	withShotAt(t, level.Previous, func(s studio) {
+	withShotAt(t, level.Four, func(s studio) {
 		for _, delay := range []time.Duration{15 * time.Millisecond, 19 * time.Millisecond, 25 * time.Millisecond} {
 			if s.rescue(delay, false) {
 				s.Fatal("the folder that was moved out is harmed")
@@ -96,7 +96,7 @@ func TestARemovalFollowsNoFolderOutOfItsTreeBeforeTheUpgrade(t *testing.T) {
 }
 
 func TestACloneHasWhatMovedBehindItsWalkBeforeTheUpgrade(t *testing.T) {
-	withShotAt(t, level.Previous, func(s studio) {
+	withShotAt(t, level.Four, func(s studio) {
 		s.must(s.tree.MkdirAll("src/late", 0o755), s.tree.WriteFile("src/late/f", nil, 0o644))
 		defer trees.BeforeCopying(func(path string) {
 			if strings.HasSuffix(path, "/late") {

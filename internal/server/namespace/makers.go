@@ -40,7 +40,7 @@ func (r *Request) isMakersClose(n *inode) bool {
 	if r.Fix.Interrupted && n.Mode&0o222 == 0 {
 		return false
 	}
-	isSure := r.CallerLevel != level.Previous && !r.Fix.IfMaker
+	isSure := r.CallerLevel != level.Four && !r.Fix.IfMaker
 	return r.Fix.Closed && (isSure || r.makerOf(n) <= MakerAsks)
 }
 

@@ -93,7 +93,7 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 		if !holds {
 			node.Writer, node.Grant, node.Unmapped, node.Written = req.Ticket.Client, t.pos, asked.Unmapped, 0
 		}
-		node.Unsaved, node.Pleads = asked.Unsaved, asked.Unsaved && req.CallerLevel > level.Previous && level.Pleas.Open(t.Level())
+		node.Unsaved, node.Pleads = asked.Unsaved, asked.Unsaved && req.CallerLevel > level.Four && level.Pleas.Open(t.Level())
 		t.putRow(inodeKey(node.Ino), &node)
 		if RuleGrantRevokes.Kept() {
 			t.outdate(fsop.AttrKey(node.Ino))

@@ -27,7 +27,7 @@ func hurryOldOwners(ctx context.Context, leaver ident.Volume, latest func() *con
 		c := latest()
 		departing := slices.ContainsFunc(c.Nodes, func(n config.Node) bool { return n.Volume == leaver && n.Departing() })
 		for _, owner := range c.Nodes {
-			if !departing || c.Level >= level.Previous || owner.Knows >= level.Previous || !owner.InService() {
+			if !departing || c.Level >= level.Four || owner.Knows >= level.Four || !owner.InService() {
 				continue
 			}
 			if _, asked := busy.LoadOrStore(owner.Boot, true); !asked {

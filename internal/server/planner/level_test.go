@@ -159,7 +159,7 @@ func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
 func TestAScheduleEndsWithAWayBackOfTheWholeCluster(t *testing.T) {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()
-	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Previous, level.Previous, 1 // That has dropped FinalizeTo.
+	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Four, level.Four, 1 // That has dropped FinalizeTo.
 	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
 		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
 	}

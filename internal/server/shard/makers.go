@@ -70,7 +70,7 @@ func (u unclosedFiles) noteChange(req *namespace.Request, file *fsop.Attr) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	switch word := u.liveness.makers[file.Ino]; {
-	case req.CallerLevel > level.Previous:
+	case req.CallerLevel > level.Four:
 		if req.Create != nil || req.Write.ByMaker {
 			u.liveness.makers[file.Ino] = makerWord{client: req.Ticket.Client, at: u.host.Clock.Now(), lasts: fsop.KeepMakingFor}
 		}
@@ -119,7 +119,7 @@ func (u unclosedFiles) hasGone(maker ident.Client, file *fsop.Attr) bool {
 }
 
 func serveKeep(o *owner, ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
-	if wire.CallerLevel(ctx) <= level.Previous {
+	if wire.CallerLevel(ctx) <= level.Four {
 		unclosedFiles{o}.noteOpen(req)
 	}
 	return o.keep(ctx, req)

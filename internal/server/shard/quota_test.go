@@ -21,7 +21,7 @@ import (
 
 func simulateAtBothLevels(t *testing.T, options simcluster.Options, test func(w world)) {
 	t.Parallel()
-	for _, options.Level = range []level.Level{level.Previous, level.Current} {
+	for _, options.Level = range []level.Level{level.Four, level.Current} {
 		t.Run(fmt.Sprintf("level %d", options.Level), func(t *testing.T) { simulate(t, options, test) })
 	}
 }
@@ -113,11 +113,11 @@ func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
 		})
 		return follows
 	}
-	if vendorFollows(level.Previous) || vendorFollows(level.Current) {
+	if vendorFollows(level.Four) || vendorFollows(level.Current) {
 		t.Error("the removed project's vendor reaches the file in another project")
 	}
 	defer shard.RuleProjectsEnd.Omit()()
-	if !vendorFollows(level.Previous) {
+	if !vendorFollows(level.Four) {
 		t.Error("nothing went wrong without the rule")
 	}
 }

@@ -78,7 +78,7 @@ func TestAFileIsOnlyInAProjectInWhichItHasAName(t *testing.T) {
 
 func TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized(t *testing.T) {
 	knownbug.Open(t, "Q15", "the vendor changes the file")
-	simulate(t, simcluster.Options{Seed: 94, Shards: 2, Level: level.Previous}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 94, Shards: 2, Level: level.Four}, func(w world) {
 		c := w.client("artist")
 		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
 		w.addName(c, texture, show, "a")
@@ -91,7 +91,7 @@ func TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized(t *testing.T) {
 }
 
 func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 94, Shards: 4, Level: level.Previous}, func(w world) {
+	simulate(t, simcluster.Options{Seed: 94, Shards: 4, Level: level.Four}, func(w world) {
 		c := w.client("artist")
 		show, other := w.create(c, ident.Root, "show", syscall.S_IFDIR), w.create(c, ident.Root, "other", syscall.S_IFDIR)
 		files := map[string]ident.Ino{}

@@ -168,9 +168,9 @@ func TestAccessThatThePlannerHasCopiedCostsTheTimeOfOneRequest(t *testing.T) {
 
 // Releases up to 0.4.0 read versions 1 and 2, and their salvages leave a shard with any other alone.
 func TestOnlyTheSealsOfAFinalizedTreeKeepEarlierReleasesOut(t *testing.T) {
-	for _, at := range []level.Level{0, level.Previous, level.Current} {
+	for _, at := range []level.Level{0, level.Four, level.Current} {
 		note := Mark{Pos: 1, At: 2}.Note(3, at)
-		if mark, life, err := ParseNote(note); err != nil || mark != (Mark{1, 2}) || life != 3 || note[0] > 2 != (at > level.Previous) {
+		if mark, life, err := ParseNote(note); err != nil || mark != (Mark{1, 2}) || life != 3 || note[0] > 2 != (at > level.Four) {
 			t.Errorf("at level %v the note is %x: %v", at, note, err)
 		}
 	}

@@ -95,7 +95,7 @@ func finalizesAfter(t *testing.T, tree level.Level, meanwhile func(*world)) (fin
 }
 
 func TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree(t *testing.T) {
-	for _, release := range []level.Level{level.Oldest, level.Previous} {
+	for _, release := range []level.Level{level.Oldest, level.Four} {
 		if !finalizesAfter(t, level.Oldest, func(w *world) { w.writeAsOldCommand(release) }) {
 			t.Errorf("a command of level %v has called the finalizing off", release)
 		}
@@ -103,7 +103,7 @@ func TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree(t *testing.T) {
 }
 
 func TestACommandOfThePreviousReleaseCallsOffNoFinalizing(t *testing.T) {
-	if !finalizesAfter(t, level.Previous, func(w *world) { w.writeAsOldCommand(level.Previous) }) {
+	if !finalizesAfter(t, level.Four, func(w *world) { w.writeAsOldCommand(level.Four) }) {
 		t.Error("the command has called the finalizing off")
 	}
 }

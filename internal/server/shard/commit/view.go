@@ -74,7 +74,7 @@ func (p *Pipeline) visibleTo(ctx context.Context, arrived clock.Instant) namespa
 	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
 	return namespace.View{
 		Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt,
-		BarsACLs: wire.CallerLevel(ctx) < level.Previous, LastMark: p.summary.LastMark, Together: tier.Together,
+		BarsACLs: wire.CallerLevel(ctx) < level.Four, LastMark: p.summary.LastMark, Together: tier.Together,
 	}
 }
 
