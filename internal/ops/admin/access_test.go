@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // byBucket is an operator who has given only --bucket.
@@ -146,7 +147,7 @@ func TestANodeWithARevokedCredentialPushesOutNoNamesake(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		before, random := s.stored().NodeByName("n1").Volume, ident.SeededRandom(100)
 		stray, err := node.Start(s.ctx, node.Options{
-			Name: "n1", Zone: "b", Credential: old, Bucket: s.Bucket, Listen: "old:7000", Journal: volume.NewMemory(random), JournalBytes: volume.MinLimit,
+			Name: "n1", Zone: "b", Credential: old, Bucket: s.Bucket, Listen: "old:7000", Journal: simdisk.New(random), JournalBytes: volume.MinLimit,
 			Network: s.Net.Host("old"), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.DiscardHandler),
 		})
 		if err == nil {

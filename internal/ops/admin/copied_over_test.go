@@ -15,9 +15,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/node"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // backUp stops the cluster, copies its bucket, and starts it again.
@@ -167,7 +167,7 @@ func TestACrashedTreeThatIsPutBackAfterAnUpgradeIsRefused(t *testing.T) {
 			return true, nil
 		})
 		s.ok(err)
-		backup, disks := s.NewBucket(), map[ident.NodeName]volume.Snapshot{}
+		backup, disks := s.NewBucket(), map[ident.NodeName]simdisk.Snapshot{}
 		s.copyBucket(s.Bucket, backup)
 		for _, name := range s.Names(simcluster.AllNodes) {
 			disks[name] = s.Disk(name).Snapshot()

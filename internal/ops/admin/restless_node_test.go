@@ -10,8 +10,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/server/node"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // One node dies 2 s after each start, and the packaged service starts it again 2 s later. It holds nothing.
@@ -41,7 +41,7 @@ func TestAFourthZoneIsRefusedOrReported(t *testing.T) {
 		random := ident.SeededRandom(100)
 		mistyped, err := node.Start(s.ctx, node.Options{
 			Name: "n3", Zone: "A", Credential: s.Credential(creds.Node), Bucket: s.Bucket, Listen: "n3:7000",
-			Journal: volume.NewMemory(random), JournalBytes: 64 << 20,
+			Journal: simdisk.New(random), JournalBytes: 64 << 20,
 			Network: s.Net.Host("n3"), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.DiscardHandler),
 		})
 		if err != nil {

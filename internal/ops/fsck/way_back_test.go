@@ -9,8 +9,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // After a power cut the nodes come up before their journal disks are mounted, and so on empty folders. The status says to
@@ -19,7 +19,7 @@ func TestTheClusterServesOnceDisksThatWereNotMountedAreBack(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 77, Shards: 4}, func(w *world) {
 		frame := w.put(ident.Root, "frame", 1000)
 		w.Kill(simcluster.AllNodes)
-		disks := map[ident.NodeName]volume.Snapshot{}
+		disks := map[ident.NodeName]simdisk.Snapshot{}
 		for _, name := range w.Names(simcluster.AllNodes) {
 			disks[name] = w.Disk(name).Snapshot()
 		}

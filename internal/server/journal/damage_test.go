@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // cutPower ends o0 and the replicas. Each has probed its disk since its last record, as a node does.
@@ -104,9 +105,9 @@ func TestALossStopsCountingOnceItsSegmentsAreClosed(t *testing.T) {
 
 // The volumes have written nothing since, and only their proofs show that the record was not torn.
 func TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater(t *testing.T) {
-	for name, damage := range map[string]func(*volume.Memory, volume.Snapshot){
-		"payload": func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) },
-		"frame":   func(disk *volume.Memory, _ volume.Snapshot) { disk.DamageBefore([]byte("xpayload of x")) },
+	for name, damage := range map[string]func(*simdisk.Disk, simdisk.Snapshot){
+		"payload": func(disk *simdisk.Disk, _ simdisk.Snapshot) { disk.Damage([]byte("payload of x")) },
+		"frame":   func(disk *simdisk.Disk, _ simdisk.Snapshot) { disk.DamageBefore([]byte("xpayload of x")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := loseOnBothHolders(t, 3*time.Millisecond, damage); err != nil {
@@ -122,25 +123,25 @@ func TestDamageToTheLastWriteOfBothHoldersIsNoticedMillisecondsLater(t *testing.
 
 // The power fails just as the record is acknowledged.
 func TestDamageToTheVeryLastWriteOfBothHoldersIsNoticed(t *testing.T) {
-	if err := loseOnBothHolders(t, 0, func(disk *volume.Memory, _ volume.Snapshot) { disk.Damage([]byte("payload of x")) }); err != nil {
+	if err := loseOnBothHolders(t, 0, func(disk *simdisk.Disk, _ simdisk.Snapshot) { disk.Damage([]byte("payload of x")) }); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestOldCopiesOfBothHoldersDisksAreNoticed(t *testing.T) {
 	knownbug.Open(t, "J14", "the log holds [], not")
-	if err := loseOnBothHolders(t, 0, (*volume.Memory).Rollback); err != nil {
+	if err := loseOnBothHolders(t, 0, (*simdisk.Disk).Rollback); err != nil {
 		t.Error(err)
 	}
 }
 
 // loseOnBothHolders cuts the power some time after a record has been acknowledged, and harms the two disks that have it.
-func loseOnBothHolders(t *testing.T, after time.Duration, lose func(disk *volume.Memory, before volume.Snapshot)) (violation error) {
+func loseOnBothHolders(t *testing.T, after time.Duration, lose func(disk *simdisk.Disk, before simdisk.Snapshot)) (violation error) {
 	small.run(t, func(w *world) {
 		first := w.takeover("o0", replicas)
 		w.report(first)
 		time.Sleep(time.Second)
-		before := map[string]volume.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
+		before := map[string]simdisk.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
 		for name := range before {
 			w.nodes[name].disk.SetLatency(2 * time.Millisecond) // so that an acknowledgment that did not wait would outrun its proof
 		}

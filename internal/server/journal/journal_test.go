@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // Times here are virtual.
@@ -232,7 +233,7 @@ func TestEveryNodeRestarts(t *testing.T) {
 func TestVisibleDoubleLossIsRefused(t *testing.T) {
 	t.Parallel()
 	apart.run(t, func(w *world) {
-		var old []volume.Snapshot
+		var old []simdisk.Snapshot
 		for _, name := range replicas {
 			old = append(old, w.nodes[name].disk.Snapshot())
 		}

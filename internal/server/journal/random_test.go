@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds the random test runs")
@@ -107,7 +108,7 @@ type storm struct {
 	*world
 	ctx       context.Context
 	histories []*history
-	old       map[string]volume.Snapshot
+	old       map[string]simdisk.Snapshot
 	lossSpent bool // the fault model allows one volume to lose data
 }
 
@@ -263,7 +264,7 @@ func runStorm(t *testing.T, seed uint64, keepMemory bool) (records int, violatio
 	setup{seed: seed, shards: shards, limit: volume.MinLimit, nodes: []string{"r0", "r1", "r2", "s0", "s1"}, keepMemory: keepMemory}.run(t, func(w *world) {
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
-		s := &storm{world: w, ctx: ctx, old: map[string]volume.Snapshot{}}
+		s := &storm{world: w, ctx: ctx, old: map[string]simdisk.Snapshot{}}
 		for shard := range ident.Shard(shards) {
 			s.histories = append(s.histories, &history{records: map[ident.Pos]string{}, leases: map[ident.Epoch]clock.Instant{}})
 			s.move(shard)

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // withReceipts starts a schedule with o0 serving on r0, r1 and r2, on machines that keep their memory through a restart.
@@ -46,9 +46,9 @@ func TestAReplicaWhoseProcessHasRestartedVouches(t *testing.T) {
 }
 
 func TestAnOldDiskNeverVouchesBesideGoodReceipts(t *testing.T) {
-	for name, spoil := range map[string]func(w *world, first *Log, old volume.Snapshot){
-		"old":     func(w *world, _ *Log, old volume.Snapshot) { w.nodes["r1"].disk.Rollback(old) },
-		"damaged": func(w *world, first *Log, _ volume.Snapshot) { damageFrame(w, first, 1, "r1") },
+	for name, spoil := range map[string]func(w *world, first *Log, old simdisk.Snapshot){
+		"old":     func(w *world, _ *Log, old simdisk.Snapshot) { w.nodes["r1"].disk.Rollback(old) },
+		"damaged": func(w *world, first *Log, _ simdisk.Snapshot) { damageFrame(w, first, 1, "r1") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			needsRule(t, RuleReachReceipts, func() error {
@@ -75,7 +75,7 @@ func TestAnOldDiskNeverVouchesBesideGoodReceipts(t *testing.T) {
 func TestReceiptsShowThatTwoDisksHaveGoneBack(t *testing.T) {
 	needsRule(t, RuleReceiptsWitness, func() error {
 		return withReceipts(t, func(w *world, first *Log) error {
-			old := map[string]volume.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
+			old := map[string]simdisk.Snapshot{"r1": w.nodes["r1"].disk.Snapshot(), "r2": w.nodes["r2"].disk.Snapshot()}
 			w.reach("o0", "r1", "r2")
 			w.write(first, "x")
 			w.kill("o0")

@@ -19,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 	"github.com/shoal-fs/shoal/internal/testkit/simnet"
 )
 
@@ -43,7 +44,7 @@ type world struct {
 type node struct {
 	*Service
 	name   string
-	disk   *volume.Memory
+	disk   *simdisk.Disk
 	server *wire.Server
 	client *wire.Client
 	up     bool
@@ -91,7 +92,7 @@ func (s setup) run(t *testing.T, test func(w *world)) {
 			if s.keepMemory {
 				w.receipts[name] = new(Receipts)
 			}
-			disk := volume.NewMemory(w.random)
+			disk := simdisk.New(w.random)
 			disk.SetLatency(200 * time.Microsecond)
 			w.start(name, disk)
 			defer w.kill(name)
@@ -107,7 +108,7 @@ func (w *world) check(err error) {
 	}
 }
 
-func (w *world) start(name string, disk *volume.Memory) {
+func (w *world) start(name string, disk *simdisk.Disk) {
 	network, addr := w.net.Host(name), name+":1"
 	n := &node{name: name, disk: disk, up: true, server: wire.NewServer(wire.ServerOptions{Credential: w.credential, Log: quiet})}
 	n.client = wire.NewClient(wire.ClientOptions{Network: network, Credential: w.credential, Self: n.server, SelfAddr: addr})

@@ -24,6 +24,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 func (w *world) copyBucket() *bucket.Memory {
@@ -60,7 +61,7 @@ func (w *world) drill(b bucket.Bucket) (stop func(), refusals error) {
 		random := ident.SeededRandom(uint64(1000 + i))
 		n, err := node.Start(w.ctx, node.Options{
 			Name: ident.NodeName(host), Zone: simcluster.Zones[i], Credential: w.Credential(creds.Node), Bucket: b, Listen: host + ":7000",
-			Journal: volume.NewMemory(random), JournalBytes: volume.MinLimit,
+			Journal: simdisk.New(random), JournalBytes: volume.MinLimit,
 			Network: w.Net.Host(host), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.DiscardHandler),
 		})
 		if refusals = errors.Join(refusals, err); err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // The earlier stamp shows through, beside records of later epochs. A folder of an undone run could look just the same.
@@ -18,7 +19,7 @@ func TestAFolderWhoseNewestStampIsDamagedIsRefusedAsDamaged(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	disk := volume.NewMemory(ident.SeededRandom(1))
+	disk := simdisk.New(ident.SeededRandom(1))
 	options := volume.Options{Disk: disk, Cluster: 1, Limit: volume.MinLimit, Random: ident.SeededRandom(2), Log: slog.New(slog.DiscardHandler)}
 	v, err := volume.Open(options)
 	must(err)

@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 	"github.com/shoal-fs/shoal/internal/testkit/simnet"
 )
 
@@ -46,7 +47,7 @@ func soundOptions(t *testing.T, cluster ident.Cluster) node.Options {
 	random := ident.SeededRandom(uint64(cluster))
 	return node.Options{
 		Name: "n0", Zone: "a", Credential: credential(t, cluster, creds.Node), Bucket: b, Listen: "n0:7000",
-		Journal: volume.NewMemory(random), JournalBytes: volume.MinLimit,
+		Journal: simdisk.New(random), JournalBytes: volume.MinLimit,
 		Network: simnet.New(1).Host("n0"), Clock: clock.Virtual{}, Random: random, Log: slog.New(slog.DiscardHandler),
 	}
 }
@@ -114,14 +115,14 @@ func TestNodeWithAFailingDiskLeavesService(t *testing.T) {
 		first := soundOptions(t, 7)
 		network := simnet.New(1)
 		first.Network = network.Host("n0")
-		disk := first.Journal.(*volume.Memory)
+		disk := first.Journal.(*simdisk.Disk)
 		n, err := node.Start(t.Context(), first)
 		check(t, err)
 		disk.Fail(syscall.EIO)
 		for _, name := range []string{"n1", "n2"} { // with these, shards start and write to the disk
 			o := first
 			o.Name, o.Zone, o.Listen = ident.NodeName(name), ident.Zone(name), name+":7000"
-			o.Network, o.Journal = network.Host(name), volume.NewMemory(o.Random)
+			o.Network, o.Journal = network.Host(name), simdisk.New(o.Random)
 			other, err := node.Start(t.Context(), o)
 			check(t, err)
 			defer other.Close()
@@ -164,7 +165,7 @@ func TestIncompatibleReleaseDoesNotJoin(t *testing.T) {
 				_, _ = io.Copy(io.Discard, conn)
 			}
 		}()
-		o.Name, o.Zone, o.Listen, o.Network, o.Journal = "n1", "b", "n1:7000", network.Host("n1"), volume.NewMemory(o.Random)
+		o.Name, o.Zone, o.Listen, o.Network, o.Journal = "n1", "b", "n1:7000", network.Host("n1"), simdisk.New(o.Random)
 		if _, err := node.Start(t.Context(), o); !strings.Contains(fmt.Sprint(err), "n0 runs an incompatible release") {
 			t.Fatalf("got %v", err)
 		}

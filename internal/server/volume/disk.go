@@ -27,8 +27,9 @@ type Disk interface {
 	Free() (int64, error)
 }
 
-// File is one file of a Disk. Its methods may be called concurrently.
-type File interface {
+// File is one file of a Disk. Its methods may be called concurrently. It is an alias, so that a Disk need not import
+// this package.
+type File = interface {
 	io.ReaderAt
 	io.Closer
 	// Write stores the concatenation of parts. It may change the list, but not the bytes.

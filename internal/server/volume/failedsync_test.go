@@ -7,12 +7,13 @@ import (
 	"testing/synctest"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // cachedDisk is Linux's page cache over a device: a write whose sync fails stays readable, and is never written again.
 type cachedDisk struct {
-	*Memory // the cache
-	device  *Memory
+	*simdisk.Disk // the cache
+	device        *simdisk.Disk
 }
 
 type cachedFile struct {
@@ -21,7 +22,7 @@ type cachedFile struct {
 }
 
 func (d cachedDisk) Open(name string) (File, error) {
-	cached, err := d.Memory.Open(name)
+	cached, err := d.Disk.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -39,10 +40,10 @@ func (f cachedFile) Write(offset int64, parts ...[]byte) error {
 func TestRestartAfterAFailedSyncCountsOnlyWhatIsDurable(t *testing.T) {
 	for name, synced := range map[string]int{"identity": -1, "first write of a file": 0, "later write": 5} {
 		t.Run(name, func(t *testing.T) {
-			inMemory(t, 1, func(t *testing.T, device *Memory) {
+			inMemory(t, 1, func(t *testing.T, device *simdisk.Disk) {
 				_, err := device.Lock()
 				check(t, err)
-				disk := cachedDisk{NewMemory(ident.SeededRandom(2)), device}
+				disk := cachedDisk{simdisk.New(ident.SeededRandom(2)), device}
 				if synced < 0 {
 					device.Fail(syscall.EIO)
 				}

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // firstInUse returns the first file that has records. That is not always number 0, which may have been made as a spare.
-func firstInUse(t *testing.T, disk *Memory) File {
+func firstInUse(t *testing.T, disk *simdisk.Disk) File {
 	for number := uint32(0); ; number++ {
 		file, err := disk.Open(slotName(number))
 		check(t, err)
@@ -22,22 +24,22 @@ func firstInUse(t *testing.T, disk *Memory) File {
 
 func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 	for name, c := range map[string]struct {
-		damage  func(t *testing.T, disk *Memory)
+		damage  func(t *testing.T, disk *simdisk.Disk)
 		damaged string
 	}{
-		"frame": {func(_ *testing.T, disk *Memory) {
+		"frame": {func(_ *testing.T, disk *simdisk.Disk) {
 			disk.Damage(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(stream1.Epoch)), 3))
 		}, "[3]"},
-		"note": {func(_ *testing.T, disk *Memory) { disk.Damage([]byte("the note")) }, "[]"},
-		"label of zeros": {func(t *testing.T, disk *Memory) {
+		"note": {func(_ *testing.T, disk *simdisk.Disk) { disk.Damage([]byte("the note")) }, "[]"},
+		"label of zeros": {func(t *testing.T, disk *simdisk.Disk) {
 			check(t, firstInUse(t, disk).Write(0, make([]byte, firstRecord+frameSize)))
 		}, "[]"},
-		"label": {func(t *testing.T, disk *Memory) {
+		"label": {func(t *testing.T, disk *simdisk.Disk) {
 			check(t, firstInUse(t, disk).Write(0, []byte{0xFF}))
 		}, "[]"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inMemory(t, 1, func(t *testing.T, disk *Memory) {
+			inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 				v := open(t, disk)
 				write(t, v, stream1, 4)
 				check(t, v.SetNote(stream1, []byte("the note")))
@@ -68,7 +70,7 @@ func TestDamageThatHidesWhatWasThereIsRemembered(t *testing.T) {
 }
 
 func TestFilesThatAnEarlierReleaseHasFreedAreNoLoss(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		write(t, v, stream1, 4)
 		synctest.Wait()

@@ -19,7 +19,7 @@ const (
 
 // Options says which volume to open.
 type Options struct {
-	// Disk is a Dir, a GuardedDir, a SimulatedDir or a Memory.
+	// Disk is a Dir, a GuardedDir or a SimulatedDir, except in tests.
 	Disk    Disk
 	Cluster ident.Cluster
 	// Limit is the most bytes that the folder holds, but for an overdraft. Zero means DefaultLimit. The volume keeps

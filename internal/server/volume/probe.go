@@ -10,12 +10,3 @@ func (v *Volume) Probe(done func(error)) {
 	v.mu.Unlock()
 	v.SyncThen(done)
 }
-
-// OnlyProbes reports whether a File.Write has a probe and nothing else, for tests that wait for a real one.
-func OnlyProbes(parts [][]byte) bool {
-	if len(parts) != 1 || len(parts[0]) < frameSize {
-		return false
-	}
-	e, ok := decodeEntry(parts[0])
-	return ok && e.kind == kindData && e.pos == 0 && allZero(parts[0][frameSize:])
-}

@@ -2,15 +2,17 @@ package volume
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 func TestAProbeReachesTheDiskAndFailsOnAFullOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := NewMemory(ident.SeededRandom(1))
+		disk := simdisk.New(ident.SeededRandom(1))
 		probe := func(v *Volume) error {
 			outcome := make(chan error, 1)
 			v.Probe(func(err error) { outcome <- err })
@@ -29,6 +31,43 @@ func TestAProbeReachesTheDiskAndFailsOnAFullOne(t *testing.T) {
 				t.Errorf("full: %v; the probe gave %v, after %d syncs", full, err, v.Stats().Syncs)
 			}
 			_ = v.Close() // it reports nothing new
+		}
+	})
+}
+
+// watchedDisk notes of each write whether simdisk takes it for a probe's.
+type watchedDisk struct {
+	Disk
+	probed *atomic.Bool
+}
+
+type watchedFile struct {
+	File
+	probed *atomic.Bool
+}
+
+func (d watchedDisk) Open(name string) (File, error) {
+	file, err := d.Disk.Open(name)
+	return watchedFile{file, d.probed}, err
+}
+
+func (f watchedFile) Write(offset int64, parts ...[]byte) error {
+	f.probed.Store(simdisk.OnlyProbes(parts))
+	return f.File.Write(offset, parts...)
+}
+
+func TestTheSimulatedDiskTellsAProbeFromARecord(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
+		watched := watchedDisk{disk, new(atomic.Bool)}
+		v := open(t, watched)
+		write(t, v, stream1, 1)
+		settle()
+		v.Probe(func(err error) { check(t, err) })
+		if synctest.Wait(); !watched.probed.Load() {
+			t.Error("a probe counts as a record")
+		}
+		if write(t, v, stream1, 1); watched.probed.Load() {
+			t.Error("a record counts as a probe")
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // proofTime is ample time for the first proof, for which nobody waits.
@@ -16,7 +17,7 @@ const proofTime = 10 * time.Millisecond
 // silentLosses ruins every sector of a small log and its proof, alone and with each other one. It returns the ways in which
 // a record that was synced is then gone, with no word of that.
 func silentLosses(t *testing.T, ruin byte) (silent []string) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		const records = 4
 		v := open(t, disk)
 		v.KeepProof()
@@ -41,7 +42,7 @@ func silentLosses(t *testing.T, ruin byte) (silent []string) {
 			for _, other := range places[i:] {
 				disk.Rollback(sound)
 				for _, p := range []place{one, other} {
-					disk.files[p.file].write(p.offset, slices.Repeat([]byte{ruin}, sector))
+					disk.Overwrite(p.file, p.offset, slices.Repeat([]byte{ruin}, sector))
 				}
 				for restart := range 2 { // the first writes another proof
 					v = open(t, disk)
@@ -71,7 +72,7 @@ func TestNoPairOfBadSectorsLosesARecordUnseen(t *testing.T) {
 }
 
 func TestALogFileThatIsCutShortIsALoss(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		v.KeepProof()
 		write(t, v, stream1, 2)
@@ -86,7 +87,7 @@ func TestALogFileThatIsCutShortIsALoss(t *testing.T) {
 }
 
 func TestASyncWaitsForItsProofAndTheNextWriteDoesNot(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		v.KeepProof()
 		write(t, v, stream1, 1)
@@ -107,7 +108,7 @@ func TestASyncWaitsForItsProofAndTheNextWriteDoesNot(t *testing.T) {
 }
 
 func TestAFolderGetsVersion3OnlyWithItsProof(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		expectFolder := func(version uint64, hasProof bool) *Volume {
 			t.Helper()
 			v := open(t, disk)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 var testFileSize = sizesFor(MinLimit).fileSize
@@ -35,7 +36,7 @@ func settle() {
 // filesLostUnseen removes, empties, cuts short and puts back each file of a log that is longer than the proof's list. It
 // returns the ways in which a record that was synced is then gone, with no word of that.
 func filesLostUnseen(t *testing.T, seed uint64) (silent []string) {
-	inMemory(t, seed, func(t *testing.T, disk *Memory) {
+	inMemory(t, seed, func(t *testing.T, disk *simdisk.Disk) {
 		o := options(disk)
 		o.Random = ident.SeededRandom(seed)
 		v, err := Open(o)
@@ -45,7 +46,7 @@ func filesLostUnseen(t *testing.T, seed uint64) (silent []string) {
 		earlierUse := disk.Snapshot()
 		v.Drop(stream1)
 		settle()
-		free, halfFull := disk.Snapshot(), Snapshot{map[string]*memoryData{}}
+		free, halfFull := disk.Snapshot(), map[string][]byte{}
 		synced := map[StreamID]ident.Pos{}
 		for shard := range ident.Shard(recentFiles + 3) {
 			id := StreamID{Shard: shard, Epoch: 2}
@@ -56,7 +57,7 @@ func filesLostUnseen(t *testing.T, seed uint64) (silent []string) {
 				check(t, v.Sync())
 				if settle(); v.active != nil {
 					name := slotName(v.active.number)
-					halfFull.files[name] = disk.Snapshot().files[name]
+					halfFull[name] = disk.Snapshot().File(name)
 				}
 			}
 		}
@@ -67,22 +68,22 @@ func filesLostUnseen(t *testing.T, seed uint64) (silent []string) {
 		check(t, v.Close())
 		sound := disk.Snapshot()
 
-		putBack := func(from Snapshot) func(*logFile, string) {
+		putBack := func(from func(name string) []byte) func(*logFile, string) {
 			return func(_ *logFile, name string) {
-				if old := cloneFiles(from.files)[name]; old != nil {
-					disk.files[name] = old
+				if old := from(name); old != nil {
+					disk.Put(name, old)
 				}
 			}
 		}
 		for how, harm := range map[string]func(file *logFile, name string){
-			"missing": func(_ *logFile, name string) { delete(disk.files, name) },
-			"empty":   func(_ *logFile, name string) { disk.files[name].size = 0 },
+			"missing": func(_ *logFile, name string) { disk.Put(name, nil) },
+			"empty":   func(_ *logFile, name string) { disk.Put(name, []byte{}) },
 			"cut short": func(file *logFile, name string) {
-				disk.files[name].size = ident.SeededRandom(seed + file.sequence).Int64N(file.end)
+				disk.Put(name, sound.File(name)[:ident.SeededRandom(seed+file.sequence).Int64N(file.end)])
 			},
-			"in an earlier use": putBack(earlierUse),
-			"free":              putBack(free),
-			"half full":         putBack(halfFull),
+			"in an earlier use": putBack(earlierUse.File),
+			"free":              putBack(free.File),
+			"half full":         putBack(func(name string) []byte { return halfFull[name] }),
 		} {
 			for _, number := range slices.Sorted(maps.Keys(v.files)) {
 				disk.Rollback(sound)
@@ -122,7 +123,7 @@ func TestNoLogFileIsLostUnseen(t *testing.T) {
 // falseLosses cuts the power again and again while files of every age are created, freed and reused. It returns how often
 // the volume then reported damage.
 func falseLosses(t *testing.T, seed uint64) (reported int) {
-	inMemory(t, seed, func(t *testing.T, disk *Memory) {
+	inMemory(t, seed, func(t *testing.T, disk *simdisk.Disk) {
 		random := ident.SeededRandom(seed)
 		disk.SetLatency(time.Millisecond)
 		sawOlder := false
@@ -171,7 +172,7 @@ func TestNoCrashWhileFilesComeAndGoIsALoss(t *testing.T) {
 }
 
 func TestANewFileDoesNotPassForAnOldOneAfterTheNewestWereFreed(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		v.KeepProof()
 		for range recentFiles + 1 {
@@ -179,11 +180,11 @@ func TestANewFileDoesNotPassForAnOldOneAfterTheNewestWereFreed(t *testing.T) {
 			v.Drop(stream1)
 			settle()
 		}
-		before := disk.Snapshot().files[proofFile]
+		before := disk.Snapshot().File(proofFile)
 		v = reopen(t, v)
 		write(t, v, stream1, 1)
 		check(t, v.Close())
-		disk.files[proofFile] = before // The power was cut before the next proof.
+		disk.Put(proofFile, before) // The power was cut before the next proof.
 		if open(t, disk).MayHaveLost(stream1) {
 			t.Error("the volume reports a loss")
 		}
@@ -201,7 +202,7 @@ func (f unlabelledFile) Write(offset int64, parts ...[]byte) error {
 }
 
 func TestAFileThatCannotBeLabelledFreeIsNoLoss(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		v.KeepProof()
 		other := StreamID{Shard: 2}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 func openLarge(t *testing.T, disk Disk) (*Volume, error) {
@@ -36,7 +37,7 @@ func fill(t *testing.T, v *Volume) {
 }
 
 func TestLimitFollowsTheDisk(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		disk.SetSize(32 << 20)
 		v, err := openLarge(t, disk)
 		check(t, err)
@@ -58,7 +59,7 @@ func TestLimitFollowsTheDisk(t *testing.T) {
 }
 
 func TestFullDiskLosesNothingAndSaysSo(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		explained := func(err error) {
 			t.Helper()
 			if err == nil || !strings.Contains(err.Error(), noSpaceCure) {
@@ -87,7 +88,7 @@ func TestFullDiskLosesNothingAndSaysSo(t *testing.T) {
 }
 
 func TestAVolumeThatIsOpenedWithALowerLimitTakesTheRecordsThatEmptyIt(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		disk.SetSize(1 << 30)
 		o := options(disk)
 		o.Limit = 4 * MinLimit
@@ -109,7 +110,7 @@ func TestAVolumeThatIsOpenedWithALowerLimitTakesTheRecordsThatEmptyIt(t *testing
 
 // A replica that lags fills a file with every write, and by then most of its records are no longer needed.
 func TestASlowDiskFreesFilesAsFastAsItFillsThem(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		v.Trim(stream1, 0)
 		disk.SetLatency(500 * time.Millisecond)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 var stream1 = StreamID{Shard: 1, Epoch: 1}
@@ -45,8 +46,8 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func inMemory(t *testing.T, seed uint64, test func(t *testing.T, disk *Memory)) {
-	synctest.Test(t, func(t *testing.T) { test(t, NewMemory(ident.SeededRandom(seed))) })
+func inMemory(t *testing.T, seed uint64, test func(t *testing.T, disk *simdisk.Disk)) {
+	synctest.Test(t, func(t *testing.T) { test(t, simdisk.New(ident.SeededRandom(seed))) })
 }
 
 // recordAt is what every test writes at a position.
@@ -156,7 +157,7 @@ func TestSimulatedDirIsSlowedFromOutside(t *testing.T) {
 }
 
 func TestConcurrentWritersShareSyncs(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		disk.SetLatency(time.Millisecond)
 		var writers sync.WaitGroup
@@ -191,7 +192,7 @@ func (f countingFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestRestartReadsIndexesNotPayloads(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		write(t, v, stream1, 1500)
 		synctest.Wait()
@@ -207,7 +208,7 @@ func TestRestartReadsIndexesNotPayloads(t *testing.T) {
 }
 
 func TestOldRecordsDoNotPinTheVolume(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		idle := StreamID{Shard: 2}
 		for round := range ident.Pos(150) {
@@ -216,10 +217,7 @@ func TestOldRecordsDoNotPinTheVolume(t *testing.T) {
 			v.Trim(stream1, 50*round)
 			synctest.Wait()
 		}
-		footprint := int64(0)
-		for _, data := range disk.Snapshot().files {
-			footprint += data.size
-		}
+		footprint := disk.Snapshot().Bytes()
 		if stats := v.Stats(); stats.WrittenBytes < 2*MinLimit || stats.CopiedBytes == 0 || footprint > MinLimit {
 			t.Fatalf("%+v, in %d bytes of files", stats, footprint)
 		}
@@ -236,7 +234,7 @@ func TestOldRecordsDoNotPinTheVolume(t *testing.T) {
 }
 
 func TestFullVolumeStillTrims(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		v.Trim(stream1, 0)
 		var err error
@@ -256,7 +254,7 @@ func TestFullVolumeStillTrims(t *testing.T) {
 }
 
 func TestDiskErrorIsFinal(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		write(t, v, stream1, 3)
 		disk.Fill()
@@ -284,7 +282,7 @@ func TestDamageIsReportedAndATornTailIsNot(t *testing.T) {
 		{name: "indexed file", records: 200, hit: 3, last: 200, atRead: 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			inMemory(t, 1, func(t *testing.T, disk *Memory) {
+			inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 				v := open(t, disk)
 				write(t, v, stream1, c.records)
 				synctest.Wait()
@@ -305,7 +303,7 @@ func TestNoCrashMakesTheProofClaimALoss(t *testing.T) { crashAgainAndAgain(t, (*
 
 func crashAgainAndAgain(t *testing.T, opened func(*Volume)) {
 	for seed := range uint64(4) {
-		inMemory(t, seed, func(t *testing.T, disk *Memory) {
+		inMemory(t, seed, func(t *testing.T, disk *simdisk.Disk) {
 			random := ident.SeededRandom(seed)
 			disk.SetLatency(time.Millisecond)
 			var synced [4]State
@@ -345,7 +343,7 @@ func crashAgainAndAgain(t *testing.T, opened func(*Volume)) {
 }
 
 func TestFlippedBitsAreNeverServed(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		write(t, v, stream1, 150)
 		synctest.Wait()
@@ -368,7 +366,7 @@ func TestFlippedBitsAreNeverServed(t *testing.T) {
 
 // FuzzOpen overwrites a stretch of a log file, and cuts the file short. Whatever is then read must be what was written.
 func FuzzOpen(f *testing.F) {
-	source := NewMemory(ident.SeededRandom(1))
+	source := simdisk.New(ident.SeededRandom(1))
 	v := open(f, source)
 	write(f, v, stream1, 40)
 	v = reopen(f, v)
@@ -380,11 +378,13 @@ func FuzzOpen(f *testing.F) {
 	f.Add(uint8(1), uint32(firstRecord+24), []byte{255, 255, 255, 255}, uint32(1<<20))
 	f.Add(uint8(0), uint32(5000), make([]byte, 3000), uint32(9000))
 	f.Fuzz(func(t *testing.T, number uint8, offset uint32, junk []byte, size uint32) {
-		disk := NewMemory(ident.SeededRandom(1))
+		disk := simdisk.New(ident.SeededRandom(1))
 		disk.Rollback(intact)
-		if data := disk.files[slotName(uint32(number%3))]; data != nil {
-			data.write(int64(offset)%(data.size+1), junk)
-			data.size = min(data.size, int64(size))
+		name := slotName(uint32(number % 3))
+		if data := intact.File(name); data != nil {
+			disk.Overwrite(name, int64(offset)%int64(len(data)+1), junk)
+			data = disk.Snapshot().File(name)
+			disk.Put(name, data[:min(len(data), int(size))])
 		}
 		verify(t, open(t, disk), stream1)
 	})
@@ -409,11 +409,9 @@ func FuzzParse(f *testing.F) {
 			copy(whole[sector:], encodeWords(salt, uint64(len(whole)), uint64(len(index)), uint64(checksum(salt, index))))
 			whole = append(whole, index...)
 		}
-		disk := NewMemory(ident.SeededRandom(1))
+		disk := simdisk.New(ident.SeededRandom(1))
 		check(t, open(t, disk).Close())
-		data := &memoryData{pages: map[int64]*[memoryPage]byte{}}
-		data.write(0, whole)
-		disk.files[slotName(9)] = data
+		disk.Put(slotName(9), whole)
 		v := open(t, disk)
 		for _, id := range v.Streams() {
 			if _, state := v.State(id); state.Last < state.Floor {
@@ -426,7 +424,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestMendedRecordSurvivesARestart(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		write(t, v, stream1, 200)
 		disk.Damage([]byte("[1/2]"))
@@ -445,7 +443,7 @@ func TestMendedRecordSurvivesARestart(t *testing.T) {
 }
 
 func TestUnreadableDiskStopsTheVolume(t *testing.T) {
-	inMemory(t, 1, func(t *testing.T, disk *Memory) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 		v := open(t, disk)
 		write(t, v, stream1, maxReadErrors)
 		synctest.Wait()
@@ -465,7 +463,7 @@ func TestUnreadableDiskStopsTheVolume(t *testing.T) {
 func TestMiddlingWritesGetZeroedFilesOnlyWhileTheDiskKeepsUp(t *testing.T) {
 	const size, latency = 100 << 10, time.Millisecond
 	for gap, wantZeroed := range map[time.Duration]bool{2 * latency: true, latency * 2 / 3: false} {
-		inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 			o := options(disk)
 			o.Limit = DefaultLimit
 			v, err := Open(o)
@@ -489,7 +487,7 @@ func TestMiddlingWritesGetZeroedFilesOnlyWhileTheDiskKeepsUp(t *testing.T) {
 
 func TestOnlySmallWritesGetZeroedFiles(t *testing.T) {
 	for size, wantZeroed := range map[int]bool{8 << 10: true, MaxPayload: false} {
-		inMemory(t, 1, func(t *testing.T, disk *Memory) {
+		inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
 			o := options(disk)
 			o.Limit = DefaultLimit
 			v, err := Open(o)

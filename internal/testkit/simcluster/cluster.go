@@ -29,6 +29,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 	"github.com/shoal-fs/shoal/internal/testkit/simnet"
 )
 
@@ -89,7 +90,7 @@ type machine struct {
 	name    ident.NodeName
 	zone    ident.Zone
 	spot    bool
-	disk    *volume.Memory
+	disk    *simdisk.Disk
 	journal volume.Disk // as its node sees the disk
 	// receipts is the memory that outlives a process, and not a power cut. It is nil until a process needs it.
 	receipts *journal.Receipts
@@ -257,7 +258,7 @@ func (c *Cluster) Joined(name ident.NodeName) *node.Node {
 }
 
 // Disk returns the named node's journal disk.
-func (c *Cluster) Disk(name ident.NodeName) *volume.Memory { return c.one(name).disk }
+func (c *Cluster) Disk(name ident.NodeName) *simdisk.Disk { return c.one(name).disk }
 
 // DamageFound counts the flaws that nodes have found in their journals as they started. No crash may leave any.
 func (c *Cluster) DamageFound() int64 { return c.damageFound.Load() }
@@ -311,7 +312,7 @@ func (c *Cluster) Grow(nodes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := len(c.machines); i < nodes; i++ {
-		m := &machine{name: Name(i), zone: Zones[i%len(Zones)], disk: volume.NewMemory(c.newRandom()), gate: newGate()}
+		m := &machine{name: Name(i), zone: Zones[i%len(Zones)], disk: simdisk.New(c.newRandom()), gate: newGate()}
 		m.spot = c.o.FirstSpot > 0 && i >= c.o.FirstSpot
 		m.disk.SetLatency(c.o.DiskLatency)
 		if m.journal = m.disk; c.o.Generated {

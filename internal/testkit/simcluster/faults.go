@@ -9,7 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
-	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // A Target is a node ("n3"), a zone ("zone-b"), AllNodes or SpotNodes. Pause, Resume, Cut and Heal also take a client's name.
@@ -85,7 +85,7 @@ func (c *Cluster) Start(target Target) {
 func (c *Cluster) Wipe(target Target) {
 	c.Kill(target)
 	for _, m := range c.find(target) {
-		m.disk.Rollback(volume.Snapshot{})
+		m.disk.Rollback(simdisk.Snapshot{})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/volume"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // A Step is a moment at which a node is about to act on the world outside its process, or has just done so durably.
@@ -110,7 +111,7 @@ type steppedFile struct {
 }
 
 func (f steppedFile) Write(offset int64, parts ...[]byte) error {
-	if !volume.OnlyProbes(parts) {
+	if !simdisk.OnlyProbes(parts) {
 		f.step(DiskWrite)
 		defer f.step(DiskSynced)
 	}

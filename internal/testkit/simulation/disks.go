@@ -9,8 +9,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // disks keeps the faults of disks within the fault model, under which no record loses two copies. A segment has one
@@ -21,7 +21,7 @@ type disks struct {
 	// rotten is set once the zone has damage that nobody may have noticed yet. It then stays the fragile one.
 	rotten bool
 	// old has a copy of each disk from some earlier time, since its last wipe.
-	old map[ident.NodeName]volume.Snapshot
+	old map[ident.NodeName]simdisk.Snapshot
 	// restoring is a turn, so that one stop wipes no disk under a node that another has started.
 	restoring chan struct{}
 }
@@ -61,7 +61,7 @@ func (r *run) wipe(name ident.NodeName) {
 	r.disks.mu.Lock()
 	defer r.disks.mu.Unlock()
 	delete(r.disks.old, name)
-	r.Disk(name).Rollback(volume.Snapshot{})
+	r.Disk(name).Rollback(simdisk.Snapshot{})
 }
 
 func (b *blow) fragileTarget() simcluster.Target {

@@ -20,8 +20,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/planner"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // traffic appends to a file in each of many folders on one client, and looks at it on another.
@@ -192,7 +192,7 @@ func besideAHalfWorkingNode(t *testing.T, chosen func(name string) bool) {
 }
 
 // longestCallAfterACrash kills a zone 10 s after a disk in another has gone bad.
-func longestCallAfterACrash(t *testing.T, spoil func(*volume.Memory) (mend func())) (longest time.Duration) {
+func longestCallAfterACrash(t *testing.T, spoil func(*simdisk.Disk) (mend func())) (longest time.Duration) {
 	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 14}, func(w world) {
 		load := w.startTraffic()
 		defer load.stop()
@@ -209,7 +209,7 @@ func TestWithoutReliefACrawlingDiskAndACrashStallCalls(t *testing.T) {
 	if ranAlone(t) {
 		return
 	}
-	crawl := func(disk *volume.Memory) func() {
+	crawl := func(disk *simdisk.Disk) func() {
 		disk.SetLatency(clock.LeaseTerm + time.Second)
 		return func() { disk.SetLatency(0) }
 	}
@@ -227,7 +227,7 @@ func TestWithoutReliefAHungDiskAndACrashStallCalls(t *testing.T) {
 	if ranAlone(t) {
 		return
 	}
-	longestCall := func() time.Duration { return longestCallAfterACrash(t, (*volume.Memory).Hang) }
+	longestCall := func() time.Duration { return longestCallAfterACrash(t, (*simdisk.Disk).Hang) }
 	if longest := longestCall(); longest > 5*time.Second {
 		t.Errorf("a call took %v", longest)
 	}

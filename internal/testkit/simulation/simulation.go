@@ -26,8 +26,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 const (
@@ -99,7 +99,7 @@ func Run(ctx context.Context, seed uint64, trace io.Writer) (*history.Verdict, e
 		r.load.Stop()
 		return nil, fmt.Errorf("starting the snapshots: %w", err)
 	}
-	r.disks.old, r.disks.restoring = map[ident.NodeName]volume.Snapshot{}, make(chan struct{}, 1)
+	r.disks.old, r.disks.restoring = map[ident.NodeName]simdisk.Snapshot{}, make(chan struct{}, 1)
 	r.copyDisks(simcluster.AllNodes)
 	r.operator = startOperator(r)
 	defer r.operator.stop()

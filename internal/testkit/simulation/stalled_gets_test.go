@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // routeThatLosesLargeReplies is one node's way to the bucket.
@@ -50,7 +51,7 @@ func TestColdReadsGoOnThoughOneNodesLargeGetsStall(t *testing.T) {
 		var broken atomic.Bool
 		faulty, err := node.Start(w.ctx, node.Options{
 			Name: "n3", Zone: "a", Credential: w.Credential(creds.Node), Listen: "n3:7000", Network: w.Net.Host("n3"),
-			Bucket: routeThatLosesLargeReplies{w.Bucket, &broken}, Journal: volume.NewMemory(ident.SeededRandom(5)), JournalBytes: volume.MinLimit,
+			Bucket: routeThatLosesLargeReplies{w.Bucket, &broken}, Journal: simdisk.New(ident.SeededRandom(5)), JournalBytes: volume.MinLimit,
 			Cache: cache.LocalOptions{MemoryBytes: 32 << 20}, MetadataBytes: 32 << 20,
 			Clock: w.Clock("n3"), Random: ident.SeededRandom(6), Log: slog.New(slog.DiscardHandler),
 		})

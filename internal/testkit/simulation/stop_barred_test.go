@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // keysThatMayOnlyRead is one node's view of a bucket whose policy has changed.
@@ -124,7 +125,7 @@ func TestAStopEndsThoughOneNodeMayNotWriteToTheBucket(t *testing.T) {
 		var changed atomic.Bool
 		barred, err := node.Start(w.ctx, node.Options{
 			Name: "n5", Zone: "c", Credential: w.Credential(creds.Node), Listen: "n5:7000", Network: w.Net.Host("n5"),
-			Bucket: keysThatMayOnlyRead{w.Bucket, &changed}, Journal: volume.NewMemory(ident.SeededRandom(5)), JournalBytes: volume.MinLimit,
+			Bucket: keysThatMayOnlyRead{w.Bucket, &changed}, Journal: simdisk.New(ident.SeededRandom(5)), JournalBytes: volume.MinLimit,
 			Cache: cache.LocalOptions{MemoryBytes: 32 << 20}, MetadataBytes: 32 << 20,
 			Clock: w.Clock("n5"), Random: ident.SeededRandom(6), Log: slog.New(slog.DiscardHandler),
 		})

@@ -12,9 +12,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/journal"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // Two disks come back without their last records, which the third never had. Nothing can bring those back. But the new
@@ -48,7 +48,7 @@ func fileMadeAfterTwoDisksWentBack(t *testing.T) (violation error) {
 
 		owner := w.owner(ident.Root)
 		others := w.nodesBut(owner)
-		old := map[string]volume.Snapshot{}
+		old := map[string]simdisk.Snapshot{}
 		for _, name := range []string{owner, others[0]} {
 			old[name] = w.Disk(ident.NodeName(name)).Snapshot()
 		}
@@ -88,7 +88,7 @@ func TestDisksThatGoBackBySecondsStopTheShard(t *testing.T) {
 			writer := w.client("writer")
 			earlier := w.newFile(writer, ident.Root, "earlier", 100)
 			time.Sleep(time.Second)
-			old := map[ident.NodeName]volume.Snapshot{}
+			old := map[ident.NodeName]simdisk.Snapshot{}
 			for _, name := range w.Names(simcluster.AllNodes) {
 				old[name] = w.Disk(name).Snapshot()
 			}

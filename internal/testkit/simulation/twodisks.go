@@ -14,9 +14,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // spoilTwoZones goes beyond the fault model, so it comes last. The disks of two zones are damaged, or go back, and every
@@ -32,7 +32,7 @@ func (r *run) spoilTwoZones(random *rand.Rand) error {
 	if alone {
 		r.Kill(third)
 	}
-	old := map[ident.NodeName]volume.Snapshot{}
+	old := map[ident.NodeName]simdisk.Snapshot{}
 	for _, name := range spoilt {
 		old[name] = r.Disk(name).Snapshot()
 	}

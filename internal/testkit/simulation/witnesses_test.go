@@ -16,8 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/journal"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
 // cutPowerAfterAWrite has a client make the file "last", of which the watermarks do not learn, and then restarts every node.
@@ -26,7 +26,7 @@ func (w world) cutPowerAfterAWrite(writer *fsclient.Client, goBack bool) (earlie
 	earlier = w.newFile(writer, ident.Root, "earlier", 100)
 	time.Sleep(time.Second)
 	w.CutBucket(simcluster.AllNodes)
-	old := map[ident.NodeName]volume.Snapshot{}
+	old := map[ident.NodeName]simdisk.Snapshot{}
 	for _, name := range w.Names(simcluster.AllNodes) {
 		old[name] = w.Disk(name).Snapshot()
 	}
