@@ -112,25 +112,53 @@ func TestOnlyItsMakersCloseMakesAFileImmutable(t *testing.T) {
 }
 
 func TestTheFileOfADeadMakerIsPublishedOnlyOnRequest(t *testing.T) {
+	const wood = "published/wood"
+	// ageByADay is also the touch, which is no request.
+	ageByADay := func(tree *client.FS) error {
+		time.Sleep(150 * time.Second)
+		return tree.Chtimes(wood, time.Now(), time.Now().Add(-24*time.Hour))
+	}
 	for how, publish := range map[string]func(*client.FS) error{
-		"chmod":       func(tree *client.FS) error { time.Sleep(15 * time.Second); return tree.Chmod("published/wood", 0o444) },
-		"the command": func(tree *client.FS) error { return tree.MakeImmutableWhenReadOnly("published") },
-		"touch": func(tree *client.FS) error {
-			time.Sleep(time.Minute)
-			return tree.Chtimes("published/wood", time.Now(), time.Now())
+		"chmod": func(tree *client.FS) error { return errors.Join(ageByADay(tree), tree.Chmod(wood, 0o444)) },
+		"the folder's command": func(tree *client.FS) error {
+			return errors.Join(ageByADay(tree), tree.MakeImmutableWhenReadOnly("published"))
 		},
+		"the file's command": func(tree *client.FS) error { return tree.MakeImmutable(wood) },
+		"touch":              func(tree *client.FS) error { return errors.Join(ageByADay(tree), ageByADay(tree)) },
 	} {
 		t.Run(how, func(t *testing.T) {
 			withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
 				startTexture(t, a, 0o444)
 				time.Sleep(5 * time.Second)
 				cluster.Net.Crash("a", true)
-				if expect(t, publish(b), nil); isImmutable(b, "published/wood") == (how == "touch") {
+				if expect(t, publish(b), nil); isImmutable(b, wood) == (how == "touch") {
 					t.Errorf("the file is immutable: %v", how == "touch")
 				}
 			})
 		})
 	}
+}
+
+func TestAChmodDoesNotPublishTheOpenFileOfAMakerWhoseConnectionsAreReset(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		file := startTexture(t, a, 0o644)
+		time.Sleep(5 * time.Second)
+		for _, node := range cluster.Names(simcluster.AllNodes) {
+			cluster.Net.SetFirewall(string(node), true)
+			cluster.Net.Reset("a", string(node))
+		}
+		time.Sleep(10 * time.Millisecond)
+		cluster.Cut("a")
+		for _, node := range cluster.Names(simcluster.AllNodes) {
+			cluster.Net.SetFirewall(string(node), false)
+		}
+		time.Sleep(15 * time.Second)
+		expect(t, b.Chmod("published/wood", 0o444), nil)
+		cluster.Heal("a")
+		if expect(t, errors.Join(errOf(file.Write([]byte("the rest"))), file.Close()), nil); !isImmutable(b, "published/wood") {
+			t.Error("the closed file is mutable")
+		}
+	})
 }
 
 func TestAChmodDoesNotPublishTheOpenFileOfAMakerThatIsCutOff(t *testing.T) {

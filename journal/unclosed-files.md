@@ -14,9 +14,10 @@ At first silence was enough for that, so a cut could cost a job its file ([F24](
 | sign | what it covers |
 | --- | --- |
 | The client says that it has given the file up | A killed job on a living mount, a lost write, or a failed `WriteFile` |
-| Its connections were closed from its end, and it has made none for 10 s | A Go program or a mount that has exited or been killed |
 | It is heard, but has not named the file for two minutes | Earlier releases, and a word that a failover has lost |
-| The file was last written a day ago | A machine that has died. No change outlasts a cut of a day anyway |
+| The file was last written a day ago | A machine that has died, or a client that has exited. No change outlasts a cut of a day anyway |
+
+Connections that were closed from the client's end were a fourth sign until 0.6.0. A firewall resets those of a living client too, so that went, with 60 lines.
 
 A client of an earlier release sends no such word, so its writes count for two minutes, and then its lists of open files. For 0.3.0, which reports no close, a `chmod` on the maker's mount counts as the close if it takes the write permission from a file that has bytes.
 At first any `chmod` did, so `chmod -R g+r` froze a half-copied file.
@@ -31,7 +32,6 @@ These were reasoned, and not built.
 | Let the command clear every mark | A nightly run would freeze whatever was being copied in. |
 
 ## Left
-- F24 stays open for a mount of 0.3.0, and for a cut that closes connections.
 - A file from `mknod` stays mutable until a later `chmod` if another mount writes it.
 - A file that 0.3.0 makes read-only from its start stays mutable until a `chmod` or the command.
 - A maker that gives up and closes its read-only file publishes it as it is, as [a gateway does for a workstation](bugs/F22-a-gateways-restart-publishes-a-file.md).

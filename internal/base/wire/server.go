@@ -94,7 +94,6 @@ type Server struct {
 	clients   connCounts
 	builds    map[Build]connCounts
 	crowdedAt time.Time
-	hangUps   hangUps
 }
 
 // NewServer makes a server with no methods.
@@ -115,7 +114,6 @@ func NewServer(options ServerOptions) *Server {
 		closed:     make(chan struct{}),
 		conns:      make(map[*serverConn]uint64),
 		clients:    connCounts{},
-		hangUps:    hangUps{map[ident.Client]int{}, map[ident.Client]clock.Instant{}},
 		builds:     map[Build]connCounts{},
 		complain:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
@@ -196,10 +194,6 @@ func (s *Server) establish(c *serverConn) {
 		s.carry(c)
 		return
 	}
-	s.mu.Lock()
-	s.hangUps.connected(c.client)
-	c.counted = true
-	s.mu.Unlock()
 	c.goroutines.Add(1)
 	go c.run() // on a stack that the handshake has not grown
 }
@@ -261,10 +255,7 @@ func (s *Server) drop(c *serverConn, cause error) {
 	if _, open := s.conns[c]; open {
 		s.unenrol(c)
 	}
-	if delete(s.conns, c); c.counted {
-		c.counted = false
-		s.hangUps.disconnected(c.client, cause, s.clock.Now())
-	}
+	delete(s.conns, c)
 }
 
 // oldestFirst returns a map's connections in the order in which they were accepted. The map's own order follows their

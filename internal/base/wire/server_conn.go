@@ -41,8 +41,6 @@ type serverConn struct {
 	waiting  int // of calls
 	traffic  Traffic
 	notified bool // see takeNotices
-
-	counted bool // It is open in the server's hangUps. The server's mu guards it.
 }
 
 // serverCall is a call from its header until its reply is queued.

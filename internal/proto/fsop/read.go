@@ -159,7 +159,7 @@ const (
 	KeepSilentFor = 24 * time.Hour
 	// KeepLocksFor is how long after a client's last Keep or lock request for an inode a rival can break its locks.
 	KeepLocksFor = 10 * time.Second
-	// KeepMakingFor is how long after its maker has given a file up, or has hung up, a chmod can make that immutable.
+	// KeepMakingFor is how long after its maker has given a file up a chmod can make that immutable.
 	KeepMakingFor = KeepLocksFor
 )
 

@@ -99,20 +99,18 @@ func (u unclosedFiles) judge(req *namespace.Request) func(*fsop.Attr, ident.Clie
 	}
 }
 
-// hasGone wants more than silence of a maker that is known, since that may only be cut off or frozen. The caller holds o.mu.
+// hasGone wants more than silence of a maker that is known, since that may only be cut off or frozen.
+// Closed connections are no sign either, since a firewall can reset those of a living client. The caller holds o.mu.
 func (u unclosedFiles) hasGone(maker ident.Client, file *fsop.Attr) bool {
 	word, now := u.liveness.makers[file.Ino], u.host.Clock.Now()
 	unnamedFor := func(term time.Duration) bool {
 		return u.termRemaining(term, word.at) <= 0 && u.history.age(now, file.Ino.Born()) >= term
 	}
-	hungUpAt, hungUp := u.host.Server.HungUp(maker)
 	switch {
 	case !unnamedFor(cmp.Or(word.lasts, fsop.KeepOpenFor)): // A maker that has left no word here may be of an earlier release.
 		return false
 	case maker == 0, word.givenUp:
 		return true
-	case hungUp && (word.client == maker || hungUpAt >= u.liveness.since): // A client also hangs up on a node that it does not need.
-		return now.Sub(hungUpAt) >= fsop.KeepMakingFor
 	}
 	idle := u.host.Clock.Wall().Sub(time.Unix(0, int64(file.Mtime)))
 	return unnamedFor(fsop.KeepOpenFor) && (!u.host.Grantor.Silent(maker) || idle >= fsop.KeepSilentFor)
