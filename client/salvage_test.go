@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 	"syscall"
@@ -11,7 +12,6 @@ import (
 	"github.com/shoal-fs/shoal/client"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -155,18 +155,29 @@ func TestAWholeFileCanBePublishedThoughASalvageHasLostItsClose(t *testing.T) {
 }
 
 func TestANewFileInAPublishingFolderIsFreeThoughASalvageHasLostItsClose(t *testing.T) {
-	knownbug.Open(t, "O132", "input/output error")
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
 		expect(t, a.Mkdir("published", 0o755), nil)
 		expect(t, a.MakeImmutableWhenReadOnly("published"), nil)
-		file := must(a.Create("published/draft"))
-		must(file.Write([]byte("whole")))
+		files := map[string]*client.File{"draft": must(a.Create("published/draft"))}
+		for _, name := range []string{"texture", "short", "open"} {
+			files[name] = must(a.OpenFile("published/"+name, os.O_WRONLY|os.O_CREATE, 0o444))
+		}
+		for _, file := range files {
+			must(file.Write([]byte("whole")))
+		}
 		expect(t, cluster.Admin().Flush(t.Context(), nil), nil)
-		expect(t, file.Close(), nil)
+		must(files["short"].Write([]byte("lost")))
+		expect(t, errors.Join(files["draft"].Close(), files["texture"].Close(), files["short"].Close()), nil)
 		time.Sleep(100 * time.Millisecond)
 		loseJournals(t, cluster)
 		time.Sleep(time.Minute)
 		expect(t, b.Rename("published/draft", "published/frame"), nil)
+		expect(t, b.Rename("published/short", "published/frame"), syscall.EIO)
+		for name, want := range map[string]bool{"frame": false, "texture": true, "short": false, "open": false} {
+			if isImmutable(b, "published/"+name) != want {
+				t.Errorf("whether %q is immutable is %v", name, !want)
+			}
+		}
 	})
 }
 

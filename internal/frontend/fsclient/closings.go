@@ -75,6 +75,8 @@ func (t *closings) isWriting(ino ident.Ino) bool {
 // tellOfClose leaves a draft, so that the owner is told again if a salvage loses what it has heard.
 func (c *Client) tellOfClose(ino ident.Ino) {
 	told, last := make(chan struct{}), fsop.FileVersion{Ino: ino, Version: c.wrote(ino).Of(ino)}
+	req := &fsop.DraftsRequest{Shard: ino.Shard(), Doubted: fsop.FileVersions{last}, Client: c.id}
+	req.Finished = c.drafts.finishedAmong(req.Doubted)
 	c.closings.underWay.Store(told, nil)
 	c.spawn(func() {
 		defer close(told)
@@ -82,11 +84,11 @@ func (c *Client) tellOfClose(ino ident.Ino) {
 		if offered, _ := c.Offers(c.life, level.Closers); !offered {
 			return
 		}
-		req := &fsop.DraftsRequest{Shard: ino.Shard(), Doubted: fsop.FileVersions{last}, Client: c.id}
 		c.untilAdmitted(func() error {
 			reply, err := call(c.life, c, fsop.CheckDrafts, req.Shard, req)
 			if err == nil {
-				c.drafts.wrote(last)
+				c.drafts.wrote(last) // The draft may have been forgotten meanwhile.
+				c.drafts.finish(req.Finished)
 				c.drafts.told(req, reply)
 			}
 			return err

@@ -20,6 +20,9 @@ type Draft struct {
 	fsop.FileVersion
 	// Marked is where the owner was told of the change after a salvage, or zero.
 	Marked ident.Pos
+	// Finished is ^Version if the file's maker has closed it after that change. A record of 0.5.0 has stray bytes here, so a
+	// flag would not do.
+	Finished ident.Pos
 }
 
 // pos returns the position that the bucket must have before the draft can be forgotten.
@@ -116,6 +119,28 @@ func (d *drafts) wrote(now fsop.FileVersion) {
 	}
 }
 
+// finish notes that an owner has heard that the maker has closed some files at these versions.
+func (d *drafts) finish(files fsop.FileVersions) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, closed := range files {
+		if file := d.byShard[closed.Ino.Shard()][closed.Ino]; file != nil {
+			file.Finished = ^closed.Version
+			file.save()
+		}
+	}
+}
+
+// finishedAmong returns those of some files that their maker has closed since its last change.
+func (d *drafts) finishedAmong(files fsop.FileVersions) fsop.FileVersions {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(files), func(asked fsop.FileVersion) bool {
+		file := d.byShard[asked.Ino.Shard()][asked.Ino]
+		return file == nil || file.Finished != ^asked.Version
+	})
+}
+
 // renamed follows a file to its new name, since a second rename may publish it.
 func (d *drafts) renamed(op *fsop.Rename) {
 	from, to := fsop.NameKey(op.Dir, op.Name), fsop.NameKey(op.NewDir, op.NewName)
@@ -186,6 +211,7 @@ func (c *Client) checkDrafts() {
 					if req.Doubted = c.drafts.settle(req, reply); len(req.Doubted) == 0 {
 						return nil
 					}
+					req.Finished = c.drafts.finishedAmong(req.Doubted)
 				}
 			})
 		})

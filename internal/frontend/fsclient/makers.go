@@ -80,6 +80,7 @@ func (f *File) noteClosed(ctx context.Context, interrupted bool) error {
 	if err == nil || errors.Is(err, syscall.ESTALE) && f.ReliesOn() == 0 {
 		if !interrupted { // The owner may not have counted that close, so it must still hear that the file is given up.
 			m.files.Delete(f)
+			f.client.drafts.finish(f.client.wrote(f.ino))
 		}
 		return nil
 	}

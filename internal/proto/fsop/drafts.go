@@ -26,6 +26,8 @@ type DraftsRequest struct {
 	Client  ident.Client
 	// File, unless nil, is the one whose LastWrite is wanted.
 	File *ident.Ino
+	// Finished are those of the Doubted that the Client has made and closed. A node of 0.5.0 ignores them, and keeps them barred.
+	Finished FileVersions `confine:"drop"`
 }
 
 // DraftsReply says that the bucket has every change from SalvagedAt through Stored.

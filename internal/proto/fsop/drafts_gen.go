@@ -102,8 +102,8 @@ func (z *DraftsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -127,6 +127,11 @@ func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "File")
 			return
 		}
+	}
+	o, err = z.Finished.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Finished")
+		return
 	}
 	return
 }
@@ -183,6 +188,14 @@ func (z *DraftsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Finished.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -203,5 +216,6 @@ func (z *DraftsRequest) Msgsize() (s int) {
 	} else {
 		s += z.File.Msgsize()
 	}
+	s += z.Finished.Msgsize()
 	return
 }

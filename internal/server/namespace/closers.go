@@ -46,6 +46,29 @@ func (t *Txn) publishUnbarred(file ident.Ino) error {
 	return nil
 }
 
+// CloseAgain makes up for a maker's closes that a salvage has lost. It follows MarkShort, so that no short file counts as finished.
+func (t *Txn) CloseAgain(maker ident.Client, finished fsop.FileVersions) error {
+	for _, file := range finished {
+		stored, found, err := get[inode](t.Map, inodeKey(file.Ino))
+		if err != nil {
+			return err
+		}
+		if !found || stored.Fixed&fsop.Unclosed == 0 || stored.Maker != maker || stored.Short || stored.DataVersion > t.SalvagedAt {
+			continue
+		}
+		node, err := t.inode(fsop.AttrKey(file.Ino))
+		if err != nil {
+			return err
+		}
+		if node.Fixed &^= fsop.Unclosed; node.Writer == 0 {
+			t.fixIfReadOnly(&node)
+		}
+		t.touch(&node)
+		t.putInode(&node)
+	}
+	return nil
+}
+
 // wasBarredIn reports whether a salvage had left a file open by the time of a snapshot, whose inode that is.
 func (v View) wasBarredIn(snapshot ident.Epoch, node *inode) (barred bool, _ error) {
 	if node.Closer == 0 && node.Fixed&fsop.Unclosed == 0 || node.IsImmutable() {
