@@ -27,6 +27,8 @@ const (
 
 var errOutcomeUnknown = errors.New("a change went unanswered for so long that its outcome is unknown")
 
+var errShutOutInDoubt = errors.New("this client was shut out before a change was answered, so its outcome is unknown")
+
 // delivery is one change, from its ticket to its answer.
 type delivery struct {
 	client *Client
@@ -69,8 +71,11 @@ func (c *Client) deliver(ctx context.Context, change *fsop.Change, payload []byt
 	if err == nil || d.overAt == 0 || !RuleSeeOut.Kept() {
 		return result, err
 	}
-	if result, made := d.withdraw(); made {
-		return result, nil
+	switch made, answered := d.withdraw(); {
+	case made != nil:
+		return *made, nil
+	case !answered && errors.Is(err, syscall.EACCES): // That would say that nothing has changed, but the nodes no longer tell.
+		err = c.errno(ctx, errShutOutInDoubt)
 	}
 	return fsop.Result{}, err
 }
@@ -258,9 +263,9 @@ func (d *delivery) keepInquiring(inquiry fsop.Inquiry) {
 	}
 }
 
-// withdraw returns once the change has either happened or never will, and reports whether it is known to have.
+// withdraw returns once the change has either happened or never will. It gives the result if it is known to have, and says whether an owner has answered.
 // A lock is followed up for as long as the client lives, since the client must know which locks it holds.
-func (d *delivery) withdraw() (_ fsop.Result, made bool) {
+func (d *delivery) withdraw() (made *fsop.Result, answered bool) {
 	c, isLock := d.client, d.change.SetLock != nil
 	ctx := c.life
 	if !isLock {
@@ -268,13 +273,10 @@ func (d *delivery) withdraw() (_ fsop.Result, made bool) {
 		ctx, cancel = context.WithTimeout(ctx, d.overAt.Sub(c.clock.Now()))
 		defer cancel()
 	}
-	result, answered := d.inquireOfOwner(ctx, fsop.Inquiry{Shard: d.shard, Ticket: d.change.Ticket, Withdraw: true})
-	if result != nil {
-		return *result, true
-	}
+	made, answered = d.inquireOfOwner(ctx, fsop.Inquiry{Shard: d.shard, Ticket: d.change.Ticket, Withdraw: true})
 	// A closed client's locks lapse, and nothing is done under them.
 	for !answered && !isLock && c.clock.Now() < d.overAt {
 		time.Sleep(d.overAt.Sub(c.clock.Now()))
 	}
-	return fsop.Result{}, false
+	return made, answered
 }
