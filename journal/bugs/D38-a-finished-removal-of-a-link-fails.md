@@ -6,8 +6,10 @@
 
 **Cause.** The record shows that the file had another link. By reading, the first run had finished, and its node died before it recorded that. The next run takes a missing name for success only if the inode has no link left.
 
-**Fix.** A resumed run also succeeds if a file has neither its name nor its hidden one.
+**Fix.** A run logs that it has hidden the target, before it removes the hidden name. A later run then looks only at that name.
 
-**Cost.** If a program renames the file just before the first run would have hidden it, and that run's node then fails, the command succeeds though the file has only moved.
+**A first fix was wrong.** It let a resumed run succeed if a file had neither name. If a program renamed the file just before the first run would have hidden it, and that run's node then failed, the command succeeded though the file had only moved. A later run also removed a link that had been made again.
 
-**Test.** `trees.TestTheNextRunOfAFinishedRemovalOfAHardLinkSucceeds`, seen to fail without the fix.
+**Cost.** One more record for each `shoal rm`. A node of 0.5.0 neither writes nor keeps the note. If its run is the one that is cut short, the command can report the needless failure, but never a false success.
+
+**Tests.** `trees.TestTheNextRunOfAFinishedRemovalOfAHardLinkSucceeds` and `TestTheNextRunOfARemovalFailsIfItsTargetHasOnlyMoved` were both seen to fail with the first fix.

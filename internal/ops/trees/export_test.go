@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
 
@@ -31,9 +30,9 @@ func BeforeAsking(hook func()) (restore func()) {
 	return func() { testHookAsking.Store(nil) }
 }
 
-// ResumeRemoval is the next run of a removal in the root, after an earlier one has logged its switch.
-func (j *Job) ResumeRemoval(ctx context.Context, name string, ino ident.Ino) error {
-	run := &treejob.Run{}
-	run.Target, run.Switch = treejob.Place{Dir: ident.Root, Name: name, Ino: ino}, treejob.Switch{Private: fsop.PrivatePrefix + "1", Ino: ino}
+// ResumeRemoval is the next run of a removal in the root. logged is the stored switch, which earlier runs have left.
+func (j *Job) ResumeRemoval(ctx context.Context, name string, logged *treejob.Switch) error {
+	run := &treejob.Run{Log: func(_ context.Context, next treejob.Switch) error { *logged = next; return nil }}
+	run.Target, run.Switch = treejob.Place{Dir: ident.Root, Name: name, Ino: logged.Ino}, *logged
 	return (&running{Job: j, run: run}).finish(ctx)
 }

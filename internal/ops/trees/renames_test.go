@@ -148,11 +148,24 @@ func TestTheRepeatOfAKilledRemovalTakesNoNewTree(t *testing.T) {
 
 func TestTheNextRunOfAFinishedRemovalOfAHardLinkSucceeds(t *testing.T) {
 	withShot(t, func(s studio) {
-		s.must(s.tree.Link("shot/hero", "link"), s.tree.Mkdir("folder", 0o755))
-		link, folder := s.ino("link"), s.ino("folder")
-		s.must(s.tree.Remove("link"), s.tree.Rename("folder", "moved"), s.job(root).ResumeRemoval(s.ctx, "link", link))
-		if s.job(root).ResumeRemoval(s.ctx, "folder", folder) == nil {
-			s.Error("a folder that has moved counts as removed")
+		s.must(s.tree.Link("shot/hero", "link"))
+		logged := &treejob.Switch{Private: fsop.PrivatePrefix + "1", Ino: s.ino("link")}
+		s.must(s.job(root).ResumeRemoval(s.ctx, "link", logged), s.job(root).ResumeRemoval(s.ctx, "link", logged))
+		s.must(s.tree.Link("shot/hero", "link"), s.job(root).ResumeRemoval(s.ctx, "link", logged))
+		if _, err := s.tree.Lstat("link"); err != nil {
+			s.Errorf("a later run has removed a link that was made again: %v", err)
+		}
+	})
+}
+
+func TestTheNextRunOfARemovalFailsIfItsTargetHasOnlyMoved(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.Link("shot/hero", "file"), s.tree.Mkdir("folder", 0o755), s.tree.Mkdir("hidden", 0o755))
+		for name, made := range map[string]bool{"file": false, "folder": false, "hidden": true} {
+			logged := &treejob.Switch{Private: fsop.PrivatePrefix + "1", Ino: s.ino(name), Made: made}
+			if s.must(s.tree.Rename(name, name+".moved")); s.job(root).ResumeRemoval(s.ctx, name, logged) == nil {
+				s.Errorf("%q has moved, and counts as removed", name)
+			}
 		}
 	})
 }

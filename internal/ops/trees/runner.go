@@ -132,8 +132,7 @@ func (r *running) hasRivalCopy(ctx context.Context) bool {
 }
 
 func (r *running) removeTree(ctx context.Context) error {
-	resumed := r.run.Switch.Ino != 0
-	if !resumed {
+	if r.run.Switch.Ino == 0 {
 		at, err := r.beside(ctx, r.target.Name)
 		if err == nil && at.Ino != r.target.Ino {
 			err = errors.New("it was moved or replaced meanwhile")
@@ -148,7 +147,7 @@ func (r *running) removeTree(ctx context.Context) error {
 			return fmt.Errorf("nothing of %q was removed: %w", r.target.path, err)
 		}
 	}
-	err := r.target.fail("remove", r.makeSwitch(ctx, r.target.Name, r.run.Switch.Private))
+	err := r.hideTarget(ctx)
 	if err == nil {
 		if err = r.removeHidden(ctx, r.run.Switch.Private, r.target.Ino); err != nil {
 			err = fmt.Errorf("%w; the rest is at %q", err, treejob.FolderPath+"/"+r.run.Switch.Private)
@@ -157,12 +156,22 @@ func (r *running) removeTree(ctx context.Context) error {
 	switch top, failure := r.live.Stat(ctx, r.target.Ino); {
 	case errors.Is(failure, syscall.ESTALE), failure == nil && top.Nlink == 0: // An earlier runner may have finished.
 		return nil
-	case resumed && errors.Is(err, errNotThere) && failure == nil && !top.IsDir(): // So it may have, and left the file its other names.
-		return nil
 	case err == nil && failure == nil && top.IsDir():
 		return fmt.Errorf("%q was moved from its hidden name meanwhile, and stays where it is now", r.target.path)
 	}
 	return err
+}
+
+// hideTarget logs that the switch is made. A file's other names outlive the removal, so nothing else would show a later run that.
+func (r *running) hideTarget(ctx context.Context) error {
+	if r.run.Switch.Made {
+		return nil
+	}
+	if err := r.makeSwitch(ctx, r.target.Name, r.run.Switch.Private); err != nil {
+		return r.target.fail("remove", err)
+	}
+	r.run.Switch.Made = true
+	return r.run.Log(ctx, r.run.Switch)
 }
 
 // removeHidden removes the tree that has a name beside the target. Only once its top can no longer move does the name prove anything.
@@ -189,8 +198,6 @@ func (r *running) logSwitch(ctx context.Context, ino ident.Ino) error {
 	return err
 }
 
-var errNotThere = errors.New("was moved or removed meanwhile")
-
 // makeSwitch moves the job's inode from one name beside the target to another, unless an earlier runner has.
 func (r *running) makeSwitch(ctx context.Context, from, to string) error {
 	dir, ino := r.target.dir.Ino, r.run.Switch.Ino
@@ -201,7 +208,7 @@ func (r *running) makeSwitch(ctx context.Context, from, to string) error {
 	if at, err := r.beside(ctx, to); err != nil || at.Ino == ino {
 		return err
 	}
-	return fmt.Errorf("%q %w", r.target.path, errNotThere)
+	return fmt.Errorf("%q was moved or removed meanwhile", r.target.path)
 }
 
 func (r *running) privatePrefix() string {

@@ -71,6 +71,9 @@ const TargetPath, SourcePath, FolderPath = "//target", "//source", "//folder"
 type Switch struct {
 	Private string
 	Ino     ident.Ino
+	// Made is logged by a removal once the inode has its private name, and before that name goes. A node of 0.5.0 drops it,
+	// after which the removal of a hard link can only report a needless failure.
+	Made bool
 }
 
 // Job is what the shard stores.

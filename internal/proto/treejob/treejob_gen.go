@@ -26,14 +26,15 @@ func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Project")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Switch.Private)
 	o, err = z.Switch.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Switch", "Ino")
 		return
 	}
+	o = msgp.AppendBool(o, z.Switch.Made)
 	o, err = z.Status.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Status")
@@ -105,6 +106,14 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Switch.Made, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Switch", "Made")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -162,7 +171,7 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Job) Msgsize() (s int) {
-	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + msgp.BoolSize + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -614,14 +623,15 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Switch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Private)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
 		return
 	}
+	o = msgp.AppendBool(o, z.Made)
 	return
 }
 
@@ -650,6 +660,14 @@ func (z *Switch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Made, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Made")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -664,6 +682,6 @@ func (z *Switch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Switch) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Private) + z.Ino.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Private) + z.Ino.Msgsize() + msgp.BoolSize
 	return
 }
