@@ -123,9 +123,9 @@ func (b *backedOpens) back(r *request, h *handle, out *fuse.OpenOut) (err error)
 	if n.backing == nil {
 		n.backing = b.conn.File(n.id)
 	}
-	small := backing.IsSmall(h.flags) && n.size <= backing.SmallSize
-	if n.handles == 1 && (h.reads() || small) && lasts(n.sizeLease.Until()) {
-		n.backing.Tighten(n.size)
+	small := backing.IsSmall(h.flags) && n.size.Newest() <= backing.SmallSize
+	if n.handles == 1 && (h.reads() || small) && n.isCovered() {
+		n.backing.Tighten(n.size.Newest())
 	} else if small {
 		n.backing.Narrow() // if the lease has just lapsed, the watch would do no more
 	}
@@ -199,8 +199,8 @@ func (b *backedOpens) Fill(r *request) {
 func (n *node) trimBacking() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if lasts(n.sizeLease.Until()) {
-		n.backing.Trim(n.size)
+	if n.isCovered() {
+		n.backing.Trim(n.size.Newest())
 	}
 }
 
@@ -223,7 +223,7 @@ func (n *node) truncateBacking() <-chan struct{} {
 	if n.shrank = false; n.backing == nil || !n.used && !n.usedBefore || n.readable == 0 {
 		return nil
 	}
-	return n.backing.Truncate(n.size)
+	return n.backing.Truncate(n.size.Newest())
 }
 
 // awaitTruncated holds another mount's truncation up until the backing file has followed it. That waits for fills, which can wait for the

@@ -10,19 +10,23 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/kernelsize"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // The reply to a chmod lands between the start of a size push and its GETATTR, before anything has raised the size.
 func TestNoDictationRaisesTheSize(t *testing.T) {
 	const thread, old, appended = 7, 24, 48
 	n := new(node)
-	n.size, n.tooSmall, n.clear = appended, true, true
-	n.landing = &fileChange{op: fusedev.Setattr, setsSize: true, reach: old}
-	n.sizePush = &sizePush{thread: thread, size: appended}
+	n.size, n.clear = kernelsize.Known[fileChange](old, 1), true
+	n.expectLanding(&fileChange{op: fusedev.Setattr, setsSize: true}, new(fsop.Attr))
+	n.size.Learn(appended, 2, 0)
+	n.sizePush = &sizePush{Push: n.size.BeginPush(), thread: thread}
 	if n.landed(); n.dictates(thread) {
 		t.Error("a reply may raise the size")
 	}
-	if n.tooSmall = false; !n.dictates(thread) {
+	raise, _ := n.size.Growth()
+	if n.size.RaiseShown(raise); !n.dictates(thread) {
 		t.Error("a reply may not set a size that has been raised")
 	}
 }
@@ -43,7 +47,8 @@ func TestADropAClearingAndAFillDoNotWaitForEachOther(t *testing.T) {
 				defer cancel()
 				fs, n, f := &openFiles{services: &services{ctx: ctx}}, new(node), &fill{to: pageSize}
 				fs.pages = pages{services: fs.services, watchdog: &fs.watchdog, stopping: &fs.stopping}
-				n.used, n.barred, n.sizePush = true, 1, &sizePush{clears: true, leased: true, blocked: true, outlasted: outlasted}
+				n.size.BecomeTooLarge()
+				n.used, n.barred, n.sizePush = true, 1, &sizePush{Push: n.size.BeginPush(), leased: true, blocked: true, outlasted: outlasted}
 				go func() {
 					if fs.pages.underLease(ctx, n, f, func() error { return nil }, func() {}) == nil {
 						n.mu.Lock()

@@ -37,7 +37,7 @@ func init() {
 	operations[fusedev.Write] = func(fs *fileSystem, r *request, n *node) error {
 		if _, data := fusedev.Parse[fuse.WriteIn](r); !RuleNoStagedLapse.Kept() && string(data) == AfterLapse {
 			n.mu.Lock()
-			n.tooLarge = true
+			n.size.BecomeTooLarge()
 			n.ends.noteRaise(headroom)
 			n.mu.Unlock()
 		}

@@ -36,13 +36,7 @@ func (fs *nameOps) getattr(r *request, n *node) error {
 		if err == nil && call.OnlyWalks() {
 			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
 				return err
-			} else if err = checkAccessCall(fs.client, r, &attr); err != nil {
-				return err
-			}
-			if err = fs.settleAccess(r, n, &attr); err != nil {
-				return err
-			}
-			if _, err := fs.awaitParent(r, n, &attr); err != nil {
+			} else if _, err = fs.prepareToShow(r, n, &attr); err != nil {
 				return err
 			}
 			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
@@ -53,13 +47,7 @@ func (fs *nameOps) getattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
-	if err = checkAccessCall(fs.client, r, &inode.Attr); err != nil {
-		return err
-	}
-	if err = fs.settleAccess(r, n, &inode.Attr); err != nil {
-		return err
-	}
-	if right, err := fs.awaitParent(r, n, &inode.Attr); err != nil {
+	if right, err := fs.prepareToShow(r, n, &inode.Attr); err != nil {
 		return err
 	} else if !right {
 		lease = fsclient.Lease{}
@@ -79,6 +67,18 @@ func (fs *nameOps) getattr(r *request, n *node) error {
 		return out.Timeout() > 0
 	})
 	return nil
+}
+
+// prepareToShow comes before a GETATTR is answered with attributes. It judges a call of access by them, has the kernel take their
+// mode and owners, and then does what awaitParent does.
+func (fs *nameOps) prepareToShow(r *request, n *node, attr *fsop.Attr) (right bool, _ error) {
+	if err := checkAccessCall(fs.client, r, attr); err != nil {
+		return false, err
+	}
+	if err := fs.settleAccess(r, n, attr); err != nil {
+		return false, err
+	}
+	return fs.awaitParent(r, n, attr)
 }
 
 // stat returns the inode, once the kernel has its size. The kernel discards a reply if anything has happened to the

@@ -124,7 +124,7 @@ func (im *immutables) startClean(ctx context.Context, n *node) (err error) {
 		n.final = n.handles == 0
 		return nil
 	}
-	late := n.mayLandOldSize()
+	late := n.size.MayLandOld()
 	if n.mu.Unlock(); late {
 		err = im.sizes.awaitLanding(ctx, n)
 	}
@@ -135,7 +135,7 @@ func (im *immutables) startClean(ctx context.Context, n *node) (err error) {
 		return err
 	}
 	im.sizes.pages.drop(n)
-	if n.handles == 0 && n.clear && !n.tooSmall && !n.tooLarge && !n.stranded && !n.mayLandOldSize() && !n.settling && !n.lapsed {
+	if n.handles == 0 && n.clear && !n.size.MayBeLess() && !n.size.MayBeMore() && !n.settling && !n.lapsed {
 		n.final = true
 	}
 	return nil

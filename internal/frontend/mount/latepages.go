@@ -34,7 +34,7 @@ type exposure struct {
 // vouchForPages notes how long the pages are right for, since an ended lease no longer tells. It needs n.mu.
 func (n *node) vouchForPages() {
 	if until := n.pagesLeasedUntil(); until > leaseClock.Now() {
-		n.late.trueUntil, n.late.trueVersion = until, n.sizeVersion
+		n.late.trueUntil, n.late.trueVersion = until, n.size.Version()
 	}
 }
 
@@ -88,7 +88,7 @@ func (p *pages) noteDropped(n *node) {
 func (p *pages) judge(n *node, suspects []*handle, version ident.Pos, given *pageDigest) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	reachable := func() bool { return lasts(n.sizeLease.Until()) || n.handles == 0 || p.ctx.Err() != nil }
+	reachable := func() bool { return n.isCovered() || n.handles == 0 || p.ctx.Err() != nil }
 	for !n.awaitFor(p.ctx, clock.LeaseTerm, reachable) { // The watch is asking already.
 		continue
 	}

@@ -251,7 +251,7 @@ func (fs *fileSystem) answerOwnGetattr(r *request, n *node) {
 	}
 	n.mu.Lock()
 	attr, sets := n.inode.Attr, n.dictates(int(r.Pid))
-	attr.Size = n.size
+	attr.Size = n.size.Newest()
 	attr.Nlink += uint32(n.unlinking.Load())
 	n.mu.Unlock()
 	if n.isDir {

@@ -35,7 +35,7 @@ type pageBudget struct {
 }
 
 // droppable returns how many bytes of pages the kernel may have. It needs n.mu.
-func (n *node) droppable() uint64 { return min(n.filledBytes, n.size) }
+func (n *node) droppable() uint64 { return min(n.filledBytes, n.size.Newest()) }
 
 // hasTimeFor reports whether a file's pages can stay until the next watch. It needs n.mu.
 func (b *pageBudget) hasTimeFor(n *node) bool {

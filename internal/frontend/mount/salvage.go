@@ -75,7 +75,7 @@ func (n *node) hasUndoneReader() bool {
 func (n *node) newestVersion() ident.Pos {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return max(n.inode.Version, n.inode.DataVersion, n.sizeVersion)
+	return max(n.inode.Version, n.inode.DataVersion, n.size.Version())
 }
 
 // checkKeptAtClose waits for the cluster only in a process that may have changed the file, and that will see the result.

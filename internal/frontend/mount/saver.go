@@ -113,10 +113,10 @@ func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset ui
 		}
 	}
 	if w.appends { // The lease keeps the size still.
-		offset = n.size
+		offset = n.size.Newest()
 	}
 	length := uint64(len(data))
-	if !s.mayTake(h) || w.onlyAtEnd && offset != n.size || offset+length > fsop.MaxFileSize {
+	if !s.mayTake(h) || w.onlyAtEnd && offset != n.size.Newest() || offset+length > fsop.MaxFileSize {
 		return fsop.Attr{}, false, nil
 	}
 	if r.Unique < u.newest { // The owner would take it for a repeat. Only an asynchronous request can be overtaken.
@@ -250,7 +250,8 @@ func (s *saver) dropFirst(n *node) {
 	s.bytes.Add(-int64(first.length() + pageSize))
 	if len(u.runs) == 0 {
 		if u.reach = 0; u.Short { // The size has counted the lost writes, so it must be learnt again.
-			n.sizeLease, n.sizeVersion = nil, max(n.sizeVersion, 1)-1
+			n.sizeLease = nil
+			n.size.Relearn()
 		}
 		u.any.Store(false)
 	}

@@ -27,7 +27,7 @@ type trial struct {
 // tryStream starts a trial of a handle that is opened for reading, and reports whether a stream is expected.
 func (fs *openFiles) tryStream(n *node, h *handle) bool {
 	n.mu.Lock()
-	size, again := n.size, n.wasRead
+	size, again := n.size.Newest(), n.wasRead
 	n.wasRead = true
 	n.mu.Unlock()
 	dir := fs.parentOf(n)

@@ -144,8 +144,8 @@ func (fs *openFiles) afterCall(n *node, call *wholeCall) {
 // awaitSilence returns once a call is over. It takes one for that which has sent nothing for a while. It needs n.mu.
 func (n *node) awaitSilence(fs *openFiles, call *wholeCall, while time.Duration) {
 	for n.call == call && fs.ctx.Err() == nil {
-		replies := n.replies
-		if !n.awaitFor(fs.ctx, while, func() bool { return n.call != call }) && n.changing == 0 && n.replies == replies {
+		replies := n.size.Replies()
+		if !n.awaitFor(fs.ctx, while, func() bool { return n.call != call }) && n.changing == 0 && n.size.Replies() == replies {
 			call.stalled = true
 			n.endCall()
 		}

@@ -74,7 +74,7 @@ func (w *writeRequest) call() (writeCall, error) {
 	if c := n.lastCall; c != nil && c.caller == w.Thread() && c.next == offset {
 		last = *c
 	}
-	extends, mayBeEnd, followsRefusal := offset+w.length() > n.size, n.ends.has(offset), n.ends.refused == piece{w.in.Fh, offset}
+	extends, mayBeEnd, followsRefusal := offset+w.length() > n.size.Newest(), n.ends.has(offset), n.ends.refused == piece{w.in.Fh, offset}
 	mayBeEnd = mayBeEnd || w.hasAppendFlag() && w.Unique == n.ends.Since // it is replayed, and has itself narrowed the range
 	if n.mu.Unlock(); last.failed && last.appends {
 		return writeCall{}, unix.EIO // it would follow a gap
