@@ -19,6 +19,15 @@ import (
 // RuleSettleAccess is what makes an open on one mount obey another's chmod while the inode is busy.
 var RuleSettleAccess = rule.Declare("the kernel has an inode's new mode and owners before a reply shows them")
 
+const (
+	// longestAccessPause is the longest pause between two tries to make the kernel take a mode and owners.
+	longestAccessPause = 10 * time.Millisecond
+	// ownersLookEvery is how often a revocation that waits for new owners looks whether the kernel is refusing them.
+	ownersLookEvery = 100 * time.Millisecond
+	// accessLockHold is how long the mount keeps the inode's lock for a push of the mode and owners to pass.
+	accessLockHold = 100 * time.Millisecond
+)
+
 // The kernel checks permissions against its own copy of the mode and the owners, and may discard any reply that would
 // renew that. So no reply shows others than those that the kernel has been seen to have.
 
@@ -95,7 +104,7 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 	}
 	defer func() { _ = unix.Close(own) }()
 	p.own = own
-	backoff := retry.Backoff{First: pollEvery / 4, Longest: fillGrace / 10, Eager: true}
+	backoff := retry.Backoff{First: pollEvery / 4, Longest: longestAccessPause, Eager: true}
 	for ctx.Err() == nil {
 		pause := backoff.Next()
 		if pause > 0 && !n.isDir && !p.wantsLock {
@@ -149,7 +158,7 @@ func (fs *attributes) pushOwners(ctx context.Context, n *node) {
 		n.wake()
 	})
 	isRefused := func() bool { return n.pusher != nil && n.pusher.wantsLock }
-	for !n.awaitFor(ctx, fillGrace, func() bool { return pushed }) && !isRefused() && ctx.Err() == nil {
+	for !n.awaitFor(ctx, ownersLookEvery, func() bool { return pushed }) && !isRefused() && ctx.Err() == nil {
 		continue
 	}
 }
@@ -159,7 +168,7 @@ func (fs *attributes) holdForPush(n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if p := n.pusher; p != nil && p.wantsLock {
-		n.awaitFor(fs.ctx, fillGrace, func() bool { return n.pusher != p })
+		n.awaitFor(fs.ctx, accessLockHold, func() bool { return n.pusher != p })
 		p.wantsLock = false
 	}
 }

@@ -51,12 +51,15 @@ func (ns *names) departureOf(n *node) *departure {
 	return n.leaving
 }
 
+// longestRenamerLook is the longest pause between two looks whether the kernel has acted on a rename.
+const longestRenamerLook = 100 * time.Millisecond
+
 // awaitRenamer waits for the lock of a folder's old parent. That may pass to a caller who waits for the departure, so it also
 // looks for a proof that needs no lock.
 func (ns *names) awaitRenamer(from *node, hasActed func() bool) {
 	freed := make(chan struct{})
 	go func() { ns.awaitDirLock(from); close(freed) }()
-	for backoff := (retry.Backoff{First: time.Millisecond, Longest: fillGrace}); ; {
+	for backoff := (retry.Backoff{First: time.Millisecond, Longest: longestRenamerLook}); ; {
 		select {
 		case <-freed:
 			return

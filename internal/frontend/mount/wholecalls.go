@@ -13,6 +13,13 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
+const (
+	// unprovenCallSilence is how long a call must send nothing to count as over, where the mount cannot take the inode's lock.
+	unprovenCallSilence = 100 * time.Millisecond
+	// stalledCallSilence is how long a recall waits for the next piece of a call that has lost the lease by its silence before.
+	stalledCallSilence = 100 * time.Millisecond
+)
+
 // wholeCalls makes one change of a call that takes several requests, or that the kernel goes on with after the reply.
 // The call has the inode's lock, which keeps out this mount's changes, and the write lease keeps out other mounts.
 type wholeCalls struct {
@@ -125,7 +132,7 @@ func (fs *openFiles) afterCall(n *node, call *wholeCall) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !locked {
-		n.awaitSilence(fs, call, fillGrace)
+		n.awaitSilence(fs, call, unprovenCallSilence)
 	} else if n.call == call {
 		n.endCall()
 	}
@@ -158,7 +165,7 @@ func (fs *openFiles) awaitCall(n *node, lease *fsclient.WriteLease) {
 	for n.call != nil && n.writeLease == lease && lease.Until() != 0 && fs.ctx.Err() == nil {
 		while := clock.LeaseTerm
 		if n.call.stalled {
-			while = fillGrace
+			while = stalledCallSilence
 		}
 		n.awaitSilence(fs, n.call, while)
 	}
