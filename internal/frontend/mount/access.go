@@ -173,9 +173,6 @@ func (fs *attributes) holdForPush(n *node) {
 	}
 }
 
-// RuleHandles stands for being root.
-var RuleHandles = rule.Declare("the mount can open an inode by its handle")
-
 // reach falls back on a directory's path. That walk may need a lock which the waiting caller has, so the wait is bounded.
 func (fs *attributes) reach(n *node) (int, error) {
 	own, err := fs.reachByID(n)

@@ -18,9 +18,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
-// RuleBacking is what allows read-only shared mappings by default. Leaving it out stands for Linux before 6.9.
-var RuleBacking = rule.Declare("opens get backing files")
-
 // RuleMappingHolds keeps the leases and the locks of a file that is mapped, and its bytes if it is removed.
 var RuleMappingHolds = rule.Declare("a handle lasts as long as its backing file")
 

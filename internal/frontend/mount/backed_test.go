@@ -14,7 +14,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/backing"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
@@ -158,7 +157,7 @@ func TestACutOffSharedMappingWaits(t *testing.T) {
 
 func TestASharedMappingKeepsARemovedFile(t *testing.T) {
 	needBacking(t)
-	a, b := withKeeper(t, fusedev.RulePrune) // or else the mount would hold the file for its inode's sake
+	a, b := withKeeper(t, mount.RulePrune) // or else the mount would hold the file for its inode's sake
 	data := randomText(1, 100_000)
 	a.write("file", data)
 	view := b.mapShared("file")

@@ -57,7 +57,7 @@ func (fs *nameOps) holdFiles() {
 				ids[i] = n.id
 			}
 			// Before Linux 6.18 this fails, and a file that is held cannot be told from one that is only cached.
-			if fs.conn.Prune(ids) != nil {
+			if fs.askToForget(ids) != nil {
 				break
 			}
 			for _, n := range batch {
@@ -73,7 +73,7 @@ func (fs *nameOps) holdInherited() map[*node]sweptFile {
 		return nil
 	}
 	files, special := fs.filesInKernel()
-	canPrune := fs.conn.Prune(nil) == nil
+	canPrune := fs.askToForget(nil) == nil
 	for n, file := range files {
 		if canPrune || special[n] {
 			file.release = fs.client.Hold(n.ino)

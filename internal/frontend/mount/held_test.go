@@ -12,7 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -64,7 +64,7 @@ func TestFilesThatTheKernelHoldsWithoutARequestOutliveTheirNames(t *testing.T) {
 
 func TestFilesThatAnOlderKernelHoldsOutliveTheirNames(t *testing.T) {
 	knownbug.Open(t, "L19", "stale file handle")
-	a, b := twoMounts(t, fusedev.RulePrune)
+	a, b := twoMounts(t, mount.RulePrune)
 	holdThroughAPurge(t, a, b, func(int) {})
 }
 

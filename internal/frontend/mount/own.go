@@ -116,7 +116,7 @@ func openAside(open func() (int, error)) (result <-chan opened, abandon func()) 
 
 // openByHandle fails with EPERM unless the mount is root's, and with ESTALE if the kernel lacks the node.
 func (fs *selfCalls) openByHandle(n *node, flags int) (int, error) {
-	if !RuleHandles.Kept() {
+	if fs.withheld.Handles {
 		return 0, unix.EPERM
 	}
 	fs.ownCalls.Add(1)

@@ -27,7 +27,7 @@ func (ns *names) prune(most int, past *pastNodes) {
 		if before = known; len(excess) == 0 {
 			continue
 		}
-		if err := ns.conn.Prune(excess); err != nil && !fusedev.Gone(err) && ns.ctx.Err() == nil {
+		if err := ns.askToForget(excess); err != nil && !fusedev.Gone(err) && ns.ctx.Err() == nil {
 			ns.log.Warn("the mount may pass its --max-memory: only Linux 6.18 and later can be asked to forget files", "error", err)
 			return
 		}

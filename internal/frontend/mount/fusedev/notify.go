@@ -5,12 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"github.com/shoal-fs/shoal/internal/base/rule"
 )
-
-// RulePrune tells the files that the kernel holds from those that it caches. Leaving it out stands for Linux before 6.18.
-var RulePrune = rule.Declare("the kernel is asked to forget inodes")
 
 // Each notification fails with ENOENT if the kernel does not have the inode or the name.
 
@@ -59,9 +54,6 @@ func (c *Conn) RaiseSize(node NodeID, size uint64) error {
 
 // Prune has the kernel forget those of the inodes that nothing uses. Before Linux 6.18 it fails with EINVAL.
 func (c *Conn) Prune(nodes []NodeID) error {
-	if !RulePrune.Kept() {
-		return unix.EINVAL
-	}
 	ids := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(nodes))), len(nodes)*int(unsafe.Sizeof(NodeID(0))))
 	return c.notify(fuse.NOTIFY_PRUNE, Bytes(&fuse.NotifyPruneOut{Count: uint32(len(nodes))}), ids)
 }
