@@ -17,6 +17,9 @@ const notedSeconds = 5
 // cost is what one run of a test took, in seconds.
 type cost struct{ wall, cpu float64 }
 
+// processors is how many the test used on average.
+func (c cost) processors() float64 { return c.cpu / math.Max(c.wall, 1) }
+
 // costs has the cost of each costly test, by its id. The queue uses them only to order and to pack the tests, so a
 // stale or missing line costs time and changes no check of the full run.
 type costs map[string]cost

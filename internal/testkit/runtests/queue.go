@@ -9,11 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -28,7 +25,7 @@ const (
 	virtualTimeout = 3 * time.Hour // the seeds need that on two processors
 )
 
-// queue runs tests, the longest first, so that the processors reserved for them never exceed the budget.
+// queue runs tests, the longest of each kind first, within a budget of processors.
 type queue struct {
 	processors int
 	costs      costs
@@ -50,32 +47,61 @@ type result struct {
 	output  []byte
 }
 
-// run calls done for each test that it has started, from one goroutine at a time.
+// load is what tests take of the machine, in hundredths of a processor.
+type load struct {
+	reserved int // by tests of real seconds, for their bursts
+	used     int // on average, by tests of both kinds
+}
+
+const processor = 100
+
+func (q queue) load(t test) load {
+	share := q.share(t) * processor
+	if !t.realTime {
+		return load{used: share}
+	}
+	return load{reserved: share, used: min(int(q.costs[t.id()].processors()*processor), share)}
+}
+
+// admits reports whether the test may start beside a load. A test of real seconds waits only for others of its kind.
+// Simulations give way to those at once, so they run in the reserved processors that go unused.
+func (q queue) admits(t test, beside load) bool {
+	if t.realTime {
+		return beside.reserved+q.load(t).reserved <= q.processors*processor
+	}
+	return beside.used+q.load(t).used <= q.processors*processor
+}
+
+// run calls done for each test that it has started.
 func (q queue) run(ctx context.Context, tests []test, done func(result)) {
 	slices.SortStableFunc(tests, func(a, b test) int { return cmp.Compare(q.expectedSeconds(b), q.expectedSeconds(a)) })
-	budget := semaphore.NewWeighted(int64(q.processors))
-	var running sync.WaitGroup
-	var reporting sync.Mutex
+	waiting := map[bool][]test{} // by realTime
 	for _, t := range tests {
-		share := q.share(t)
-		if budget.Acquire(ctx, int64(share)) != nil {
-			break
-		}
-		running.Go(func() {
-			defer budget.Release(int64(share))
-			r := q.execute(ctx, t, share)
-			reporting.Lock()
-			defer reporting.Unlock()
-			done(r)
-		})
+		waiting[t.realTime] = append(waiting[t.realTime], t)
 	}
-	running.Wait()
+	var total load
+	for running, results := 0, make(chan result); ; running-- {
+		for _, kind := range []bool{true, false} {
+			for ; len(waiting[kind]) > 0 && ctx.Err() == nil && q.admits(waiting[kind][0], total); running++ {
+				t := waiting[kind][0]
+				waiting[kind] = waiting[kind][1:]
+				total = load{total.reserved + q.load(t).reserved, total.used + q.load(t).used}
+				go func() { results <- q.execute(ctx, t, q.share(t)) }()
+			}
+		}
+		if running == 0 {
+			return
+		}
+		r := <-results
+		total = load{total.reserved - q.load(r.test).reserved, total.used - q.load(r.test).used}
+		done(r)
+	}
 }
 
 // share is how many processors are reserved for the test. A simulation gets no more than it has been seen to use.
 func (q queue) share(t test) int {
 	c, known := q.costs[t.id()]
-	used := c.cpu / math.Max(c.wall, 1)
+	used := c.processors()
 	want := min(int(c.cpu/spreadSeconds)+1, int(math.Round(used)), mostProcessors)
 	switch {
 	case t.realTime && known:

@@ -52,6 +52,24 @@ func TestTheLongestGoFirstAndNoneOverdrawsTheBudget(t *testing.T) {
 	}
 }
 
+func TestSimulationsRunInWhatRealTestsLeaveUnused(t *testing.T) {
+	q := queue{processors: 4, costs: costs{"p.Cluster": {100, 120}}}
+	cluster, simulation := test{&program{pkg: "p", realTime: true}, "Cluster"}, test{&program{pkg: "p"}, "Simulation"}
+	beside := q.load(cluster) // It reserves all four processors, and uses 1.2.
+	for started, want := range []bool{true, true, false} {
+		if got := q.admits(simulation, beside); got != want {
+			t.Errorf("beside the cluster and %d simulations, another is admitted: %v", started, got)
+		}
+		beside.used += q.load(simulation).used
+	}
+	if q.admits(cluster, q.load(cluster)) {
+		t.Error("two clusters have reserved the same processors")
+	}
+	if !q.admits(cluster, load{used: 4 * processor}) {
+		t.Error("a cluster waits for simulations")
+	}
+}
+
 func TestASharesSizeFollowsWhatTheTestUses(t *testing.T) {
 	q := queue{processors: 32, costs: costs{"p.Busy": {100, 600}, "p.Serial": {300, 310}, "p.Idle": {150, 20}, "p.Huge": {10, 200}}}
 	for name, want := range map[string][2]int{"Busy": {16, 5}, "Serial": {4, 1}, "Idle": {1, 1}, "Huge": {32, 2}, "New": {2, 1}} {
