@@ -30,17 +30,12 @@ const farmJournal = 64 << 20
 
 func startFarm(t *testing.T) farm {
 	t.Parallel()
-	needCluster(t)
-	dir, err := os.MkdirTemp(scratch, "farm-")
-	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	c, err := devcluster.Up(ctx, devcluster.Options{
-		Dir: dir, Binary: program, Nodes: 3, Mounts: 2, Shards: 8, DieWithCaller: true,
+	c, _ := startOwnCluster(ctx, t, devcluster.Options{
+		Mounts: 2, Shards: 8,
 		JournalSize: farmJournal, CacheMemory: 16 << 20, CacheDisk: 64 << 20, WritableMappings: allowsStores(t),
 	})
-	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
 	return farm{c, t, ctx, folder{t: t, root: c.Mounts()[0]}, folder{t: t, root: c.Mounts()[1]}}
 }
 

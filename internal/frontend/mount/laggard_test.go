@@ -16,12 +16,7 @@ import (
 // One journal disk is slow, so 800 MiB of frames leave it far behind. Another node then crashes.
 func TestSmallWritesGoOnSoonAfterACrashBehindALaggard(t *testing.T) {
 	devtest.Costly(t)
-	needCluster(t)
-	dir, err := os.MkdirTemp(scratch, "farm-")
-	must(t, err)
-	c, err := devcluster.Up(t.Context(), devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Mounts: 1, Shards: 1024, JournalSize: 4 << 30, DieWithCaller: true})
-	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
+	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Mounts: 1, Shards: 1024, JournalSize: 4 << 30})
 	tree, logs := folder{t: t, root: c.Mounts()[0]}, make([]*os.File, 50)
 	inEachFolder := func(work func(i int) error) {
 		var jobs errgroup.Group

@@ -24,14 +24,9 @@ import (
 // ownCluster returns a mount of a cluster that no other test uses. shoal runs a command on that.
 func ownCluster(t *testing.T) (_ context.Context, c *devcluster.Cluster, a folder, shoal func(args ...string)) {
 	t.Parallel()
-	needCluster(t)
-	dir, err := os.MkdirTemp(scratch, "farm-")
-	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	c, err = devcluster.Up(ctx, devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Shards: 1, DieWithCaller: true})
-	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
+	c, dir := startOwnCluster(ctx, t, devcluster.Options{Shards: 1})
 	shoal = func(args ...string) {
 		t.Helper()
 		if said, err := exec.CommandContext(ctx, program, append(args, "--dir", dir)...).CombinedOutput(); err != nil {

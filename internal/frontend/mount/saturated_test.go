@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -16,12 +15,7 @@ import (
 // The jobs keep every link full, and a node crashes.
 func TestWritesGoOnSoonAfterACrashOnSaturatedLinks(t *testing.T) {
 	knownbug.OnRequest(t, "J17")
-	needCluster(t)
-	dir, err := os.MkdirTemp(scratch, "farm-")
-	must(t, err)
-	c, err := devcluster.Up(t.Context(), devcluster.Options{Dir: dir, Binary: program, Nodes: 3, Mounts: 4, Shards: 1024, Hardware: &devcluster.Hardware{LinkSpeed: 10e6}, DieWithCaller: true})
-	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(c.Abort(), os.RemoveAll(dir))) })
+	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Mounts: 4, Shards: 1024, Hardware: &devcluster.Hardware{LinkSpeed: 10e6}})
 
 	frames := make([]*os.File, 32)
 	for i := range frames {
