@@ -27,6 +27,30 @@ case $* in
 esac
 `
 
+// throttledAWS is at the end of a burst of starts, where a call needs ten tries. The real command makes at most five unless it is told.
+const throttledAWS = `#!/bin/sh
+case $AWS_RETRY_MODE:$* in
+*Values=spot*) ;;
+*describe-instances*) echo i-1 ;;
+standard:*) [ "${AWS_MAX_ATTEMPTS-3}" -ge 10 ] ;;
+*) false ;;
+esac
+`
+
+func TestTheScriptForEC2RidesOutThrottling(t *testing.T) {
+	bin := t.TempDir()
+	if err := os.WriteFile(filepath.Join(bin, "aws"), []byte(throttledAWS), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	for _, action := range []string{"start", "stop"} {
+		script := exec.CommandContext(t.Context(), "../packaging/ec2-node", action, "farm")
+		script.Env = []string{"PATH=" + bin, "SHOAL_NODE=store59"}
+		if out, err := script.CombinedOutput(); err != nil {
+			t.Errorf("%s gave %v: %s", action, err, out)
+		}
+	}
+}
+
 func TestTheScriptForEC2SucceedsOnlyIfItControlsTheMachine(t *testing.T) {
 	bin := t.TempDir()
 	if err := os.WriteFile(filepath.Join(bin, "aws"), []byte(mockAWS), 0o755); err != nil {

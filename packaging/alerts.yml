@@ -8,8 +8,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Part of the tree is unavailable, or a node is not being scraped. Run shoal status." }
       - alert: ShoalNoNodes
+        # After a day only the alert itself remembers that the job is a cluster, and it does so while the job has targets.
         expr: >-
-          group by (job) (last_over_time(shoal_node_healthy[1d])) unless on (job) shoal_node_healthy == 1
+          (group by (job) (last_over_time(shoal_node_healthy[1d])) or group by (job) (last_over_time(ALERTS{alertname="ShoalNoNodes"}[1d])) and on (job) up)
+          unless on (job) shoal_node_healthy == 1
           or on () absent(shoal_node_healthy == 1)
         for: 1m
         labels: { severity: page }
@@ -91,7 +93,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The mount at {{ $labels.instance }} cannot use the cluster." }
       - alert: ShoalMountDead
-        expr: up == 0 and on (job, instance) last_over_time(shoal_mount_healthy[1d])
+        expr: up == 0 and on (job, instance) (last_over_time(shoal_mount_healthy[1d]) or last_over_time(ALERTS{alertname="ShoalMountDead"}[1d]))
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The mount at {{ $labels.instance }} has exited, or its worker is down. Jobs there fail until it is mounted again." }

@@ -12,6 +12,29 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, job: farm }
             exp_annotations: { summary: "No node is healthy. Run shoal status with --bucket." }
+  - name: a dead cluster and a dead mount page until they are back, or are no longer scraped
+    interval: 1m
+    input_series:
+      - { series: 'shoal_node_healthy{job="drill",instance="a"}', values: 1x1600 }
+      - { series: 'shoal_node_healthy{job="farm",instance="b"}', values: 1 1 stale _x1520 1x90 }
+      - { series: 'up{job="farm",instance="b"}', values: 1 1 0x1520 1x90 }
+      - { series: 'shoal_node_healthy{job="retired",instance="c"}', values: 1 1 stale }
+      - { series: 'up{job="retired",instance="c"}', values: 1 1 0x60 stale }
+      - { series: 'shoal_mount_healthy{job="workers",instance="d"}', values: 1 1 stale _x1520 1x90 }
+      - { series: 'up{job="workers",instance="d"}', values: 1 1 0x1520 1x90 }
+    alert_rule_test:
+      - eval_time: 25h
+        alertname: ShoalNoNodes
+        exp_alerts:
+          - exp_labels: { severity: page, job: farm }
+            exp_annotations: { summary: "No node is healthy. Run shoal status with --bucket." }
+      - eval_time: 25h
+        alertname: ShoalMountDead
+        exp_alerts:
+          - exp_labels: { severity: page, job: workers, instance: d }
+            exp_annotations: { summary: "The mount at d has exited, or its worker is down. Jobs there fail until it is mounted again." }
+      - { eval_time: 26h, alertname: ShoalNoNodes }
+      - { eval_time: 26h, alertname: ShoalMountDead }
   - name: a node finds damage before its first scrape
     interval: 1m
     input_series:
