@@ -9,7 +9,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -63,6 +62,7 @@ func rootCommand() *cobra.Command {
 		snapshotCommand(), cloneCommand(), rmCommand(),
 		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
+	root.PersistentPreRunE = refuseAddresses
 	refuseOctal(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		if cmd.HasSubCommands() && cmd.Flags().NArg() > 0 {
@@ -81,7 +81,7 @@ func misuse(cmd *cobra.Command, err error) error {
 // group is a command that only holds others. Left to itself, cobra would exit with 0 after a mistyped one.
 func group(use, short, example string, members ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: use, Short: short, Example: example, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: 2,
+		Use: use, Short: short, Example: example, Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				return cmd.Help()
@@ -91,15 +91,6 @@ func group(use, short, example string, members ...*cobra.Command) *cobra.Command
 	}
 	cmd.AddCommand(members...)
 	return cmd
-}
-
-func unknownCommand(parent *cobra.Command, name string) error {
-	if alike := parent.SuggestionsFor(name); len(alike) > 0 {
-		misfit := func(command string) int { return max(len(command)-len(name), len(name)-len(command)) }
-		likeliest := slices.MinFunc(alike, func(a, b string) int { return misfit(a) - misfit(b) })
-		return fmt.Errorf("unknown command %q: perhaps you meant `%s %s`", name, parent.CommandPath(), likeliest)
-	}
-	return misuse(parent, fmt.Errorf("unknown command %q", name))
 }
 
 // takes accepts one argument for each name, or more if the last name ends in "...". It also insists on the flags.
