@@ -26,7 +26,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
-// This file has what the stored trees hold from level 4 on.
+// This file has what the stored trees hold from level 4 on, and from level 5 on.
 
 const (
 	// guest gets into a show only by guestACL, which is u::rwx,u:7:r-x,g::---,m::r-x,o::---.
@@ -56,7 +56,7 @@ func (s *site) govern() {
 	}
 }
 
-// prepareShow does all for addShow that needs a flush. It makes an immutable folder, and the files that will be cloned.
+// prepareShow does all for addShow that needs a flush. It makes an immutable folder, two for publishing, and the files that will be cloned.
 func (s *site) prepareShow(dir string) {
 	show, software := dir+"/show", dir+"/show/software"
 	s.plant(show + "/adopted")
@@ -65,6 +65,10 @@ func (s *site) prepareShow(dir string) {
 	check(s.T, s.tree.MkdirAll(software, 0o755))
 	check(s.T, s.tree.WriteFile(software+"/tool", []byte("in an immutable folder"), 0o755))
 	check(s.T, s.tree.MakeImmutable(software))
+	for _, publishing := range []string{show + "/textures", dir + "/drafts"} {
+		check(s.T, s.tree.Mkdir(publishing, 0o755))
+		check(s.T, s.tree.MakeImmutableWhenReadOnly(publishing))
+	}
 	check(s.T, s.admin.Flush(s.Context(), nil))
 }
 
@@ -85,8 +89,6 @@ func (s *site) addShow(dir string) {
 	}
 	s.importFolder(show + "/imported")
 
-	check(s.T, s.tree.Mkdir(show+"/textures", 0o755))
-	check(s.T, s.tree.MakeImmutableWhenReadOnly(show+"/textures"))
 	check(s.T, s.tree.WriteFile(show+"/textures/skin", []byte("published first"), 0o444))
 
 	check(s.T, trees.NewJob(s.inner, fsop.User{}).Clone(s.Context(), "/"+show+"/adopted", "/"+show+"/clone"))
@@ -102,6 +104,19 @@ func (s *site) addShow(dir string) {
 
 	used := must(projects.Find(s.Context(), "/"+show))
 	must(projects.SetQuota(s.Context(), "/"+show, new(used.Bytes+showRoom), new(used.Files+1)))
+}
+
+// addDrafts makes what only level 5 stores, beside the fingerprints and stakes of a show: a file in a folder for publishing
+// that has a name elsewhere, one that its maker has yet to close, and bytes that only a deleted snapshot has needed.
+func (s *site) addDrafts(dir string) {
+	check(s.T, s.tree.WriteFile(dir+"/drafts/linked", []byte("with a name outside"), 0o644))
+	check(s.T, s.tree.Link(dir+"/drafts/linked", dir+"/outside"))
+	unclosed := must(s.tree.OpenFile(dir+"/drafts/unclosed", os.O_WRONLY|os.O_CREATE, 0o644))
+	must(unclosed.Write([]byte("its maker has it open")))
+
+	check(s.T, s.admin.CreateSnapshot(s.Context(), "passing", nil))
+	s.patch(dir+"/outside", "over", 0)
+	check(s.T, s.admin.DeleteSnapshots(s.Context(), must(s.admin.FindSnapshots(s.Context(), "passing")), nil))
 }
 
 func (s *site) importFolder(at string) {
