@@ -82,6 +82,8 @@ joins meanwhile, that is called off: "shoal status" shows whether it still stand
 func printUpgrade(out io.Writer, u *admin.Upgrade) {
 	fmt.Fprintf(out, "Level %d", u.Level)
 	switch {
+	case u.OfferedLevel < level.Previous.Number():
+		fmt.Fprint(out, ", which the first node of this release will raise, for good")
 	case u.OfferedLevel < u.Level:
 		fmt.Fprint(out, ", which some shards have yet to enter")
 	case !u.FinalizeAt.IsZero():
@@ -102,12 +104,15 @@ func printUpgrade(out io.Writer, u *admin.Upgrade) {
 		fmt.Fprintf(out, "Releases: %s.\n", strings.Join(releases, "; "))
 	}
 	for _, r := range u.Releases {
-		if u.Finalized && level.OfRelease(r.Release) < level.Current {
+		switch of := level.OfRelease(r.Release); {
+		case of < level.Previous:
+			fmt.Fprintf(out, "Nodes of this release refuse the workers that have %s: run `shoal remount` on those with %s installed, before you upgrade a node.\n",
+				r.Release, level.PreviousRelease)
+		case of < level.Current && u.Finalized:
 			fmt.Fprintf(out, "Run `shoal remount` on the workers that have %s, at any time before the next upgrade.\n", r.Release)
 		}
 	}
 	if u.WritableMappings > 0 {
-		fmt.Fprintf(out, "Writable mappings are allowed on %s. One that was remounted from %s keeps them until it is unmounted and mounted again.\n",
-			english.Plural(u.WritableMappings, "mount", ""), level.OldestRelease)
+		fmt.Fprintf(out, "Writable mappings are allowed on %s.\n", english.Plural(u.WritableMappings, "mount", ""))
 	}
 }

@@ -1,7 +1,7 @@
 // Package level says which protocol and which stored formats a cluster uses, and names all that waits for the newer ones.
 //
-// A release runs at its own level and at the two before. At a lower level it stores and sends nothing that the release of that
-// level would need to understand, so nodes can go back. Reading never depends on the level.
+// A release runs at its own level and at the one before. There it stores and sends nothing that the previous release would
+// need to understand, so nodes can go back. An older tree is raised before it serves. Reading never depends on the level.
 package level
 
 import (
@@ -53,6 +53,10 @@ func (l Level) String() string { return strconv.Itoa(int(l.Number())) }
 
 // ErrNotFinalized means that a feature was refused because it needs a higher level than the cluster has.
 var ErrNotFinalized = errors.New("the upgrade has not been finalized")
+
+// ErrOutdated means that nodes run a cluster whose level is below Previous, which this release cannot run beside.
+var ErrOutdated = errors.New("this release runs only beside a finalized " + PreviousRelease + ": first bring every node and mount to " +
+	PreviousRelease + " and run its `shoal upgrade finalize`, or stop the cluster with the release that it runs")
 
 // Gate is something that must wait for a level.
 type Gate struct {

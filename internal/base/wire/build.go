@@ -4,7 +4,6 @@ import (
 	"net/url"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 // Build is what a named client says of its program as it greets. It is only shown to operators.
@@ -30,9 +29,6 @@ func parseBuild(word string) (Build, ident.Zone) {
 	values, _ := url.ParseQuery(word) // what cannot be parsed is left out
 	return Build{Release: printable(values.Get("release")), WritableMappings: values.Has("writable-mappings")}, ident.Zone(values.Get("zone"))
 }
-
-// oldestBuild stands for a client of release 0.3.0, whose greeting does not describe it.
-var oldestBuild = Build{Release: level.OldestRelease}
 
 // BuildCount is how many connected clients have one build.
 type BuildCount struct {

@@ -116,10 +116,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 		named = c.life.current()
 		token = withLife(token, named)
 	}
-	if version >= level.Four {
-		token += " " + c.build.word(c.zone)
-	}
-	if err := writeGreeting(l.tls, version, 0, preamble+token+" "+c.name); err != nil {
+	if err := writeGreeting(l.tls, version, 0, preamble+token+" "+c.build.word(c.zone)+" "+c.name); err != nil {
 		return err
 	}
 	_, text, err := readGreeting(l.tls, version, version)
@@ -147,7 +144,10 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 
 // greetClient establishes c, or tells the client why not.
 func (s *Server) greetClient(c *serverConn) error {
-	version, text, err := readGreeting(c.tls, level.Oldest, s.version)
+	version, text, err := readGreeting(c.tls, 1, s.version)
+	if err == nil && version < level.Previous {
+		err = errOutdatedCaller(version)
+	}
 	refusal, refused := errors.AsType[*Error](err)
 	if err != nil && !refused {
 		return err
@@ -160,11 +160,8 @@ func (s *Server) greetClient(c *serverConn) error {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
-		if c.build = oldestBuild; version >= level.Four {
-			var word string
-			word, name, _ = strings.Cut(name, " ")
-			c.build, c.zone = parseBuild(word)
-		}
+		word, name, _ := strings.Cut(name, " ")
+		c.build, c.zone = parseBuild(word)
 		token, named, hasLife := cutLife(token)
 		token, boot := unsign(token)
 		if refusal = s.identify(c, token, printable(name)); refusal == nil && c.from.Role == creds.Node {

@@ -12,7 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
-// Each connection has a version, which is a level. A caller greets with its own, and dials again with an earlier one if
+// Each connection has a version, which is a level. A caller greets with its own, and dials again with the previous one if
 // the node answers in that. A node answers in its caller's version. Nothing is remembered, so a node that comes back with
 // another release needs no special case.
 
@@ -36,19 +36,33 @@ func OtherVersion(err error) bool {
 	return Is(err, Invalid) && strings.Contains(err.Error(), otherVersion)
 }
 
+// BelowLevel reports whether a call failed because the node's level is below the one that SetLevel has given.
+func BelowLevel(err error) bool {
+	return Is(err, Unreachable) && strings.Contains(err.Error(), errOldServer.Message)
+}
+
+// errOutdatedCaller is for a caller from before the previous release. It is sent in that caller's version, so that it is shown.
+func errOutdatedCaller(version level.Level) *Error {
+	return Errorf(Invalid, otherVersion+" %d, and this node needs release %s or later: install that, rebuild programs that use "+
+		"the Go client, and run `shoal remount`, or unmount and mount again", uint8(version), level.PreviousRelease)
+}
+
 // versionError means that a peer has greeted in a version that this end does not take.
 type versionError struct{ theirs, ours uint16 }
 
 func (e versionError) Error() string {
+	if e.theirs < uint16(level.Previous) {
+		return fmt.Sprintf(otherVersion+" %d, and %v", e.theirs, level.ErrOutdated)
+	}
 	return fmt.Sprintf(otherVersion+" %d, not %d: run matching releases of Shoal", e.theirs, e.ours)
 }
 
 func (e versionError) Unwrap() error { return &Error{Code: Invalid, Message: e.Error()} }
 
-// fallBack lowers a version, and reports that it has, if the failure says that the node speaks an earlier one that is known.
+// fallBack lowers a version, and reports that it has, if the failure says that the node speaks the previous one.
 func fallBack(version *level.Level, failure error) bool {
 	other, is := errors.AsType[versionError](failure)
-	if !is || other.theirs < uint16(level.Oldest) || other.theirs >= uint16(*version) {
+	if !is || other.theirs < uint16(level.Previous) || other.theirs >= uint16(*version) {
 		return false
 	}
 	*version = level.Level(other.theirs)

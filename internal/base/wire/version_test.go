@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -12,15 +13,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
-
-// forEachUpgrade runs a test for each level that a peer can have, with each higher one that its cluster can reach.
-func forEachUpgrade(t *testing.T, test func(f *fixture, from, to level.Level)) {
-	for from := level.Oldest; from < level.Current; from++ {
-		for to := from + 1; to <= level.Current; to++ {
-			t.Run(fmt.Sprint(from, " to ", to), func(t *testing.T) { simulate(t, func(f *fixture) { test(f, from, to) }) })
-		}
-	}
-}
 
 func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 	for _, old := range [][]string{{}, {"n"}, {"via"}, {"n", "via"}} {
@@ -32,11 +24,10 @@ func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 				defer client.Close()
 				via, want := f.detour(client, "worker", anyAddr), "9 & 9"
 				if slices.Contains(old, "via") {
-					wire.SpeakVersion(via.Server, level.Four)
+					wire.SpeakVersion(via.Server, level.Previous)
 				}
 				if slices.Contains(old, "n") {
-					wire.SpeakVersion(f.node.Server, level.Oldest)
-					want = level.OldestRelease
+					wire.SpeakVersion(f.node.Server, level.Previous)
 				}
 				if err := f.echo(client); err != nil {
 					f.Fatal(err)
@@ -55,7 +46,8 @@ func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
 }
 
 func TestAFinalizedClientLeavesAnOldNode(t *testing.T) {
-	forEachUpgrade(t, func(f *fixture, from, to level.Level) {
+	const from, to = level.Previous, level.Current
+	simulate(t, func(f *fixture) {
 		wire.SpeakVersion(f.node.Server, from)
 		f.mustEcho()
 		f.client.SetLevel(from)
@@ -76,7 +68,8 @@ func (p *rawPeer) answered() bool {
 }
 
 func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
-	forEachUpgrade(t, func(f *fixture, from, to level.Level) {
+	const from, to = level.Previous, level.Current
+	simulate(t, func(f *fixture) {
 		previousVersion := byte(from)
 		f.node.Server.SetLevel(from)
 		survey, proceed := wire.Method[text, text]{ID: 9, Name: "survey", Role: creds.Admin}, make(chan struct{})
@@ -114,6 +107,17 @@ func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
 				f.Errorf("an old mount with the role %v is refused", role)
 			}
 		}
-		f.wantCode(f.rawPeer(f.Credential("older", creds.Client), byte(level.Oldest)-1).refusal, wire.Invalid, "version 2")
 	})
+}
+
+func TestAReleaseBeforeThePreviousIsToldTheStep(t *testing.T) {
+	for version := level.Level(1); version < level.Previous; version++ {
+		simulate(t, func(f *fixture) {
+			f.wantCode(f.rawPeer(f.Credential("older", creds.Client), byte(version)).refusal, wire.Invalid, "run `shoal remount`")
+			wire.SpeakVersion(f.node.Server, version)
+			if err := f.echo(f.client); !wire.OtherVersion(err) || !strings.Contains(err.Error(), level.ErrOutdated.Error()) {
+				f.Errorf("a call to a node of version %d gives %v", uint8(version), err)
+			}
+		})
+	}
 }

@@ -39,20 +39,12 @@ func upgradeScenario(name, about string, trial func(*upgrade)) scenario {
 	return scenario{
 		name: name, about: about + "; needs --from", needsMount: true, needsPrevious: true,
 		tune: func(s *settings, cluster *devcluster.Options, _ *workload.Options) {
-			cluster.Binary, cluster.Level = s.previous, level.OfRelease(releaseOf(s.previous))
+			cluster.Binary, cluster.Level = s.previous, level.Previous
 		},
 		trial: func(r *rig, _ int) {
 			trial(&upgrade{rig: r, current: cmp.Or(r.settings.cluster.Binary, "/proc/self/exe"), nodes: r.settings.cluster.Nodes})
 		},
 	}
-}
-
-// releaseOf tells which of the two earlier releases a program is. Only the later one is sure to know its own name.
-func releaseOf(program string) string {
-	if version, _ := exec.Command(program, "version").Output(); bytes.HasPrefix(version, []byte("shoal "+level.FourRelease)) {
-		return level.FourRelease
-	}
-	return level.OldestRelease // If it cannot be run, the cluster's start says so.
 }
 
 // upgrade takes a cluster from the previous release to this one, back again, and forward for good. Nodes restart in order
@@ -120,7 +112,7 @@ func (u *upgrade) play(withFaults bool) {
 		u.finalize()
 	}
 	u.expectOldCommandRefused()
-	u.expectMountsOf(releaseOf(u.previous), len(u.access.mounts))
+	u.expectMountsOf(level.PreviousRelease, len(u.access.mounts))
 	u.deposit(64 << 10)
 	u.expectLocked(locked)
 
@@ -128,7 +120,7 @@ func (u *upgrade) play(withFaults bool) {
 		u.note("remount %s", filepath.Base(dir))
 		u.step("remount "+dir, func(ctx context.Context) error { return runProgram(ctx, u.current, "remount", dir) })
 	}
-	u.expectMountsOf(releaseOf(u.previous), 0)
+	u.expectMountsOf(level.PreviousRelease, 0)
 	u.expectLocked(locked)
 	u.deposit(64 << 10)
 }

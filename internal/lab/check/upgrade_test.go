@@ -9,14 +9,8 @@ import (
 )
 
 func TestAnUpgradeFromThePreviousReleaseKeepsThePromises(t *testing.T) {
-	upgradeFrom(t, level.Four)
-}
-
-func TestAnUpgradeFromTheOldestReleaseKeepsThePromises(t *testing.T) { upgradeFrom(t, level.Oldest) }
-
-func upgradeFrom(t *testing.T, from level.Level) {
 	devtest.NeedFUSE(t)
-	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "upgrade", "--from", devtest.ReleasedBinary(t, from), "--json")
+	output, err := execute(t, devtest.Options(t, devcluster.Options{}), "upgrade", "--from", devtest.ReleasedBinary(t, level.Previous), "--json")
 	if output == "" {
 		t.Fatal(err)
 	}

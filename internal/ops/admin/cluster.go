@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/route"
@@ -74,7 +75,7 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if blind == nil {
 		return found, nil
 	}
-	if c.Bucket == nil || ctx.Err() != nil || wire.OtherVersion(blind) {
+	if c.Bucket == nil || ctx.Err() != nil || otherRelease(blind) {
 		return nil, blind
 	}
 	tried := c.addrs()
@@ -90,13 +91,16 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	if restored || slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
 		if found, blind = c.survey(ctx); blind == nil {
 			return found, nil
-		} else if wire.OtherVersion(blind) { // the nodes run, so the bucket alone would mislead
+		} else if otherRelease(blind) { // the nodes run, so the bucket alone would mislead
 			return nil, blind
 		}
 	}
 	silent := make([]control.Sighting, len(stored.Nodes))
 	return &sight{Config: stored.Config, nodes: silent, total: stored.TotalCounters(nil), blind: blind}, nil
 }
+
+// otherRelease reports whether nodes run that this release cannot work with.
+func otherRelease(err error) bool { return wire.OtherVersion(err) || errors.Is(err, level.ErrOutdated) }
 
 // resolveSeeds adds to Seeds the addresses of each name that stands for several nodes.
 func (c *Cluster) resolveSeeds(ctx context.Context) {
@@ -144,7 +148,6 @@ func (c *Cluster) surveyThrough(ctx context.Context, addr string) (*sight, error
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", errSurveyUnanswered, addr, err)
 	}
-	reply = c.lookAgainThroughNewNode(ctx, reply)
 	if c.known.Config != nil && !related(c.known.Config, &reply.Delta.Config) {
 		if c.Bucket == nil {
 			c.known, c.asked = config.Stored{}, 0 // so the next look goes by the seeds
@@ -156,6 +159,10 @@ func (c *Cluster) surveyThrough(ctx context.Context, addr string) (*sight, error
 	}
 	if has := reply.Delta.Config.Epoch; has < c.newest() || len(reply.Nodes) != len(c.known.Nodes) {
 		return nil, fmt.Errorf("%w: the node at %s is behind, at epoch %d of %d", ErrNoNode, addr, has, c.newest())
+	}
+	// A node of this release raises the tree as it joins, so a member that answers for an outdated one is of the previous.
+	if c.known.Outdated() && slices.ContainsFunc(reply.Nodes, func(n control.Sighting) bool { return n.Answered }) {
+		return nil, fmt.Errorf("the cluster runs at level %v, and %w", c.known.Offered, level.ErrOutdated)
 	}
 	// What a silent node last said of a shard stands only until the shard is served by another.
 	for i := range reply.Nodes {
@@ -243,9 +250,11 @@ func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
 
 // ask has a node make the change, batched with others. With no node to ask it writes to the bucket itself.
 func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
-	if c.known.Config == nil {
+	if c.known.Config == nil || c.known.Outdated() {
 		// The configuration names the senior node. Any other would race its planner for each epoch, and can keep losing.
-		_, _ = c.look(ctx) // without it, the seeds are asked
+		if _, err := c.look(ctx); otherRelease(err) { // After any other failure the seeds are asked.
+			return err
+		}
 	}
 	addrs := c.addrs()
 	own := func() bool { return slices.Contains(request.Revoke, c.Client.Serial()) }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -17,13 +16,6 @@ import (
 
 // ChangePolicy returns once every node that answers has the change. Running clients hear of it within a second or so.
 func (c *Cluster) ChangePolicy(ctx context.Context, change config.PolicyChange) error {
-	offered, err := c.Level(ctx)
-	if err == nil {
-		err = level.Policies.Check(offered) // an old node would not know the method
-	}
-	if err != nil {
-		return err
-	}
 	if err := c.ask(ctx, &planner.Request{Policy: &change}); err != nil {
 		return err
 	}

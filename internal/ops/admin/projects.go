@@ -12,7 +12,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -40,12 +39,8 @@ type Project struct {
 // Projects manages a running cluster's projects. Its calls wait for any shard that is not served.
 type Projects struct{ shards survey.Shards }
 
-// Projects fails unless the cluster has the level for them. The caller closes the result.
+// Projects fails unless a node answers. The caller closes the result.
 func (c *Cluster) Projects(ctx context.Context) (*Projects, error) {
-	offered, err := c.Level(ctx)
-	if err = cmp.Or(err, level.Projects.Check(offered)); err != nil {
-		return nil, err
-	}
 	router, err := c.Router(ctx)
 	if err != nil {
 		return nil, err
@@ -198,7 +193,7 @@ func (s *sight) treeUsage() TreeUsage {
 	counted := map[ident.Shard]project.Usage{}
 	for _, report := range s.view().Alive {
 		for _, shard := range report.Shards {
-			if shard.Serving && shard.Counted && level.Projects.Open(s.Level) {
+			if shard.Serving && shard.Counted {
 				counted[shard.Shard] = shard.Used
 			}
 		}

@@ -2,17 +2,15 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/server/control"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
-// unknownRelease stands for a node that has not been heard from, and for clients that only old nodes have counted.
+// unknownRelease stands for a node that has not been heard from, and for clients that do not name their release.
 const unknownRelease = "unknown"
 
 // Upgrade says how far the cluster has come in its upgrade to this release.
@@ -35,7 +33,7 @@ type Upgrade struct {
 type ReleaseCount struct {
 	Release string `json:"release"`
 	Nodes   int    `json:"nodes"`
-	// Mounts includes the programs that use the Go client, which a node of 0.3.0 cannot tell apart.
+	// Mounts includes the programs that use the Go client.
 	Mounts int `json:"mounts"`
 }
 
@@ -58,17 +56,12 @@ func (s *sight) upgrade() Upgrade {
 	if s.FinalizeAt != 0 {
 		u.FinalizeAt = time.Unix(s.FinalizeAt, 0)
 	}
-	u.OldNodes = len(s.withReportedLevels().OldNodes())
+	u.OldNodes = len(s.OldNodes())
 	return u
 }
 
-// releaseOf names the release of a node. One of 0.3.0 may have been built without its name, but its level tells.
 func (s *sight) releaseOf(node int) string {
-	report := &s.nodes[node].Reply.Report
-	if report.Serial != 0 && report.Knows < level.Four {
-		return level.OldestRelease
-	}
-	return cmp.Or(report.Release, unknownRelease)
+	return cmp.Or(s.nodes[node].Reply.Report.Release, unknownRelease)
 }
 
 // clientBuilds counts the clients of each build, whose Clients is zero in the keys. Every client connects to every node,
@@ -93,31 +86,4 @@ func (s *sight) clientBuilds() map[planner.Build]int {
 		counts[planner.Build{Release: unknownRelease}] += connected
 	}
 	return counts
-}
-
-// lookAgainThroughNewNode replaces a survey that a node of 0.3.0 has made of a mixed cluster, if it can. That drops the
-// fields that it does not know from each report that it passes on, so all its peers seem old too.
-func (c *Cluster) lookAgainThroughNewNode(ctx context.Context, survey *control.Survey) *control.Survey {
-	hasNew := func(s *control.Survey) bool {
-		return slices.ContainsFunc(s.Nodes, func(n control.Sighting) bool { return n.Reply.Report.Knows >= level.Four })
-	}
-	nodes := survey.Delta.Config.Nodes
-	if hasNew(survey) || len(nodes) != len(survey.Nodes) {
-		return survey
-	}
-	addrs := map[string]string{} // of a node with each release
-	for i, n := range survey.Nodes {
-		if n.Answered && n.Reply.Report.Serial != 0 {
-			addrs[n.Reply.Report.Release] = nodes[i].Addr
-		}
-	}
-	if len(addrs) < 2 {
-		return survey
-	}
-	for _, addr := range addrs {
-		if again, _, err := control.Look.Call(ctx, c.Client, addr, c.epoch()); err == nil && hasNew(again) && again.Delta.Config.Epoch >= c.newest() {
-			return again
-		}
-	}
-	return survey
 }

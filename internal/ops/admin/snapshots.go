@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -104,8 +103,6 @@ func askCutter[Req any](ctx context.Context, c *Cluster, step string, progress f
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
 		if s.blind != nil {
 			return !answered, s.blind
-		} else if err := level.Snapshots.Check(s.Offered); err != nil {
-			return true, err
 		}
 		answered = true
 		addr, err := c.findNode(ctx, c.addrs())

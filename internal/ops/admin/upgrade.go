@@ -11,15 +11,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
-// Level returns the level that the cluster offers, which every shard has entered.
-func (c *Cluster) Level(ctx context.Context) (level.Level, error) {
-	s, err := c.look(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return s.Offered, nil
-}
-
 // Finalize raises the cluster to this release's level, for good, and returns once every shard has entered it. If no node
 // runs, the shards do so when they are next served. It names the nodes that are in its way. progress may be nil.
 func (c *Cluster) Finalize(ctx context.Context, progress func(Progress)) error {
@@ -39,19 +30,13 @@ func (c *Cluster) finalize(ctx context.Context, request *planner.Finalizing, pro
 	now, show := reporter(progress)
 	isLatest := false
 	return c.watch(ctx, show, func(s *sight) (bool, error) {
-		// The planner may be about to put back a schedule that an old command has dropped.
-		mayReturn := s.FinalizeTo != level.Current && s.blind == nil && s.Run != config.Stopped && len(s.withReportedLevels().OldNodes()) == 0
 		switch {
-		case request.Later && (s.Level >= level.Current || s.FinalizeAt == request.At && !mayReturn):
+		case request.Later && (s.Level >= level.Current || s.FinalizeAt == request.At):
 			return true, nil
-		case s.Level < level.Current && s.awaitsRecordOfLevel():
-			now.Step = "checking the nodes"
-			show("the planner has yet to record each node's release")
-			return false, nil
 		case s.Level < level.Current:
-			// An old node would not know the method, so the refusal is made here. It needs the latest epoch, which a
+			// An old node would finalize to its own level, so the refusal is made here. It needs the latest epoch, which a
 			// request for nothing brings: `node lost` may just have written the bucket past the nodes.
-			if _, refusal := request.Apply(s.withReportedLevels()); refusal != nil && !isLatest {
+			if _, refusal := request.Apply(s.Draft()); refusal != nil && !isLatest {
 				isLatest = true
 				return false, c.ask(ctx, &planner.Request{})
 			} else if refusal != nil {
@@ -65,23 +50,6 @@ func (c *Cluster) finalize(ctx context.Context, request *planner.Finalizing, pro
 		show(s.obstacle())
 		return false, nil
 	})
-}
-
-// withReportedLevels returns a draft in which each node that answers is recorded as it describes itself. A planner of
-// the previous release records none, and a refusal should name only the nodes that are really in the way.
-func (s *sight) withReportedLevels() *config.Config {
-	draft := s.Draft()
-	for i := range draft.Nodes {
-		if s.nodes[i].Answered {
-			draft.Nodes[i].Knows = max(draft.Nodes[i].Knows, s.nodes[i].Reply.Report.Knows)
-		}
-	}
-	return draft
-}
-
-// awaitsRecordOfLevel reports whether every node is new, and the configuration does not say so yet.
-func (s *sight) awaitsRecordOfLevel() bool {
-	return len(s.OldNodes()) > 0 && len(s.withReportedLevels().OldNodes()) == 0
 }
 
 func (s *sight) shardsEntered() (count int) {

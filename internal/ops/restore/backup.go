@@ -15,7 +15,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -54,8 +53,8 @@ type BackupOptions struct {
 // backup that is ended leaves only objects, which the next one need not send.
 func Backup(ctx context.Context, o BackupOptions) (name string, err error) {
 	tree, err := admin.Config(ctx, o.Cluster.Bucket)
-	if err == nil {
-		err = level.Snapshots.Check(tree.Offered)
+	if err == nil && tree.Outdated() {
+		err = fmt.Errorf("the tree has level %v: start its nodes with this release, or use the one that they run", tree.Offered)
 	}
 	if err == nil && o.Snapshot != "" {
 		_, err = o.Cluster.FindSnapshots(ctx, o.Snapshot)

@@ -164,17 +164,19 @@ func (p *Plan) Apply(ctx context.Context) error {
 	return p.target.store.Remove(ctx, config.RestoringKey)
 }
 
-// newConfiguration keeps the source's level, so that the release which wrote a backup can run what is restored from it.
+// newConfiguration keeps the previous level, so that its release can run what is restored from its backup, and raises an older one.
 // It knows none of the source's lives, so a salvage takes the copied seals for those of forgotten ones.
 func (p *Plan) newConfiguration() *config.Config {
 	source := p.o.Source
 	epoch := source.epoch + 1 + attemptEpochs
-	return &config.Config{
+	c := &config.Config{
 		Cluster: p.Cluster, CacheID: p.firstLife(), Epoch: epoch, Begun: epoch, LivesSince: epoch, LivesForgotten: epoch,
 		Level: source.level, Offered: source.offered, Unrepaired: source.unrepaired, Snapshots: source.snapshots, Policy: source.policy,
 		Shards: make([]config.Shard, len(source.shards)), Changed: slices.Repeat([]ident.Epoch{epoch}, len(source.shards)),
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)},
 	}
+	c.Raise()
+	return c
 }
 
 // eachShard runs a job for every shard, so that all flaws are found, and then fails unless those may be accepted.

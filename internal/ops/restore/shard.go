@@ -293,7 +293,7 @@ func (s *shard) seal(ctx context.Context, epoch ident.Epoch, life ident.CacheID)
 		store.Set(key, value)
 	}
 	frozen := store.Freeze()
-	frozen.Note = watermark.At(last, now).Note(life, s.plan.o.Source.level)
+	frozen.Note = watermark.At(last, now).Note(life)
 	manifest, _, err := frozen.Write(ctx)
 	return config.Checkpoint{Through: last, TrimThrough: last, Manifest: manifest}, err
 }

@@ -264,7 +264,7 @@ func TestBackupsNeedToTakeTurns(t *testing.T) {
 }
 
 func TestARepeatAfterAnUpgradeAndALaterBackupAddsNoThird(t *testing.T) {
-	atSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: level.Four}, func(s *site) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: level.Previous}, func(s *site) {
 		s.saveFrame("frame").Close()
 		s.ok(s.Admin().CreateSnapshot(s.ctx, "before", nil))
 		o := restore.BackupOptions{Target: s.NewBucket(), Snapshot: "before"}
@@ -280,7 +280,7 @@ func TestARepeatAfterAnUpgradeAndALaterBackupAddsNoThird(t *testing.T) {
 }
 
 func TestARepeatAfterAnUpgradeLeavesTheWayBack(t *testing.T) {
-	atSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: level.Four}, func(s *site) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: level.Previous}, func(s *site) {
 		s.saveFrame("frame").Close()
 		s.ok(s.Admin().CreateSnapshot(s.ctx, "before", nil))
 		o := restore.BackupOptions{Target: s.NewBucket(), Snapshot: "before", Verify: true}
@@ -294,7 +294,7 @@ func TestARepeatAfterAnUpgradeLeavesTheWayBack(t *testing.T) {
 		s.mustBackUp(o)
 		must(restore.Prune(s.ctx, o.Target, 2, s.mustBackUp(o)))
 		must(s.tryRestore(o.Target, old))
-		if restored := must(admin.Config(s.ctx, s.target)).Level; restored != level.Four {
+		if restored := must(admin.Config(s.ctx, s.target)).Level; restored != level.Previous {
 			s.Errorf("the backup from before the upgrade has level %v", restored)
 		}
 		s.alter(o.Target, metadata, func(run []byte) []byte { return make([]byte, len(run)) })

@@ -12,7 +12,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
@@ -148,9 +147,6 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 	c.Policy = config.Policy{Slowings: p.ledger.Slowings, ACLs: p.ledger.ACLs, Audit: p.ledger.Audit}
 	c.Snapshots = p.ledger.Snapshots
 	c.Snapshots.Kept, c.Snapshots.Attempt = nil, 0 // The marks say which snapshots there are, of those that have not been deleted.
-	if !c.Policy.Equal(new(config.Policy)) || len(c.Snapshots.Schedule) > 0 {
-		c.Level = level.Policies.Level // No lower level has a policy.
-	}
 	if len(p.ledger.Lives) == 0 && !p.wentBack {
 		c.LivesForgotten = epoch
 	}
@@ -173,6 +169,7 @@ func (p *Plan) replaceConfiguration(ctx context.Context) error {
 		next.Level = max(next.Level, s.level)
 	}
 	next.Offered = next.Level // No shard is served until the salvage has entered it into the level, and clients must not see that fall.
+	next.Raise()
 	stored, err := p.store.Replace(ctx, next)
 	if err != nil {
 		return fmt.Errorf("storing a new configuration: %w", err)

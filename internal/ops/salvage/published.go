@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
@@ -53,9 +52,6 @@ func (s *state) lineage() (all audit.Lineage, _ error) {
 
 // findPublishedElsewhere reads the notes of the shards that need no salvage. One that cannot be read only shortens the list.
 func (p *Plan) findPublishedElsewhere(ctx context.Context) {
-	if !level.PublicationNotes.Open(p.config.Level) {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, pathsTimeout)
 	defer cancel()
 	var mu sync.Mutex

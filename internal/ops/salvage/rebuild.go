@@ -75,7 +75,7 @@ func (s *state) rebuild(ctx context.Context, report *Shard) (base config.Checkpo
 	}
 	frozen := s.store.Freeze()
 	// The note has the bound, and not the present time, since what was acknowledged in between may be lost.
-	frozen.Note = watermark.At(s.last, report.KeptBefore).Note(s.config.CacheID, s.config.Level)
+	frozen.Note = watermark.At(s.last, report.KeptBefore).Note(s.config.CacheID)
 	base.Through, base.TrimThrough = s.last, s.last
 	base.Manifest, _, err = frozen.Write(ctx)
 	return base, err

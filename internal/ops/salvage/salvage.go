@@ -345,6 +345,10 @@ func (p *Plan) fence(ctx context.Context) (epoch ident.Epoch, _ error) {
 		}
 	}
 	stored, err := p.store.Update(ctx, func(draft *config.Config) (bool, error) {
+		if p.o.Client != nil && draft.Outdated() { // Nodes of this release would have raised it.
+			return false, fmt.Errorf("the surviving nodes run at level %v, and %w", draft.Offered, level.ErrOutdated)
+		}
+		draft.Raise() // What a salvage stores is of the previous level at least.
 		if p.o.Client == nil && len(draft.Nodes) > 0 {
 			if draft.Epoch-1 != p.config.Epoch {
 				return false, ErrRunning

@@ -75,7 +75,7 @@ type Config struct {
 	// Unused keeps the place of a count that release 0.3.0 stores.
 	Unused int
 
-	// Level is that of the formats which nodes may store. It is zero until the upgrade is finalized, and never falls.
+	// Level is that of the formats which nodes may store. It never falls.
 	Level level.Level
 	// Offered is the level that clients and commands may rely on, since every shard has entered it. Offered <= Level.
 	Offered level.Level
@@ -85,7 +85,7 @@ type Config struct {
 	Snapshots Snapshots
 	// Policy is never changed in place, so clones share it.
 	Policy Policy
-	// FinalizeTo is the level that FinalizeAt is for. Release 0.4.0 leaves it zero.
+	// FinalizeTo is the level that FinalizeAt is for.
 	FinalizeTo level.Level
 }
 
@@ -178,7 +178,7 @@ type Node struct {
 	// taken out, for a Fault or as Down.
 	Fault   Fault
 	Strikes uint8
-	// Knows is the highest level that this boot is known to understand. A writer of the previous release resets it to zero.
+	// Knows is the highest level that this boot understands.
 	Knows level.Level
 	// Spot is set if the node may vanish with its disks, together with all others like it. It only caches.
 	Spot bool

@@ -19,11 +19,38 @@ const mostNamed = 20
 // RuleFinalizeAllNew keeps a node that cannot read the new formats from being needed once they are in use.
 var RuleFinalizeAllNew = rule.Declare("an upgrade is finalized only if every node is recorded as knowing the new level")
 
+// RuleRaisePastOld keeps a node that has slept through the raising of a tree from serving it at the old level.
+var RuleRaisePastOld = rule.Declare("an outdated tree is raised to a level that no earlier release knows")
+
 // ErrOldNodes means that an upgrade was not finalized because some nodes may run the previous release.
 var ErrOldNodes = errors.New("the upgrade cannot be finalized yet")
 
 // EnteringLevel reports whether the upgrade has been finalized, and some shard has yet to record that in its log.
 func (c *Config) EnteringLevel() bool { return c.Offered < c.Level }
+
+// Outdated reports whether some shard may be served below the previous level, which this release cannot do.
+func (c *Config) Outdated() bool { return c.Offered < level.Previous }
+
+// Raise makes an Outdated draft fit for this release. It goes to the current level, so that no process of an earlier
+// release can read or write any later epoch, or talk to a node that has. One that was only paused is then as a node that is
+// cut off for good, and the seals of the takeovers fence it. Every later owner knows the level, so the previous one is
+// offered at once.
+func (c *Config) Raise() {
+	if c.Outdated() {
+		c.Level, c.Offered, c.FinalizeAt = c.Floor(), level.Previous, 0
+	}
+}
+
+// Floor returns the lowest level of the nodes and commands that a node of this release may talk to.
+func (c *Config) Floor() level.Level {
+	switch {
+	case !c.Outdated():
+		return c.Level
+	case RuleRaisePastOld.Kept():
+		return level.Current
+	}
+	return max(c.Level, level.Previous)
+}
 
 // OldNodes returns the nodes, down or not, whose latest boots are not recorded as knowing the current level.
 func (c *Config) OldNodes() (old []Node) {
@@ -49,7 +76,7 @@ func (c *Config) Finalize() (changed bool, _ error) {
 }
 
 // ScheduleFinalizing has the planner Finalize at a time in Unix seconds, or with zero not at all. Every node must be new
-// already, since the schedule lasts only until an old node joins: that one would drop the field from what it writes.
+// already, since the schedule lasts only until an old node joins.
 func (c *Config) ScheduleFinalizing(at int64) (changed bool, _ error) {
 	if c.Level >= level.Current || c.FinalizeAt == at && c.FinalizeTo == level.Current {
 		return false, nil
@@ -59,24 +86,6 @@ func (c *Config) ScheduleFinalizing(at int64) (changed bool, _ error) {
 	}
 	c.FinalizeAt, c.FinalizeTo = at, level.Current
 	return true, nil
-}
-
-// ScheduleSince returns the time at which this release is to finalize, or zero. was is that of an earlier configuration, which
-// may be nil. An old command drops the schedule from what it writes, and that must not be taken for its end. But an epoch
-// that was missed, or an old node, may have called it off.
-func (c *Config) ScheduleSince(earlier *Config, was int64) int64 {
-	if c.FinalizeTo == level.Current {
-		return c.FinalizeAt
-	}
-	if was == 0 || c.Epoch != earlier.Epoch+1 && c.FinalizeAt != was {
-		return 0
-	}
-	for _, n := range c.Nodes {
-		if before := earlier.NodeByVolume(n.Volume); n.Knows < level.Current && (before == nil || before.Boot != n.Boot) {
-			return 0
-		}
-	}
-	return was
 }
 
 // FinalizingIsDue reports whether the time of a schedule has come.

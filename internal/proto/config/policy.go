@@ -2,10 +2,9 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -57,8 +56,8 @@ type PolicyChange struct {
 
 // ChangePolicy changes a draft, or refuses and leaves it alone.
 func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
-	if err := level.Policies.Check(c.Offered); err != nil {
-		return false, err
+	if c.Outdated() { // An earlier release could still start on the tree, and would drop the setting.
+		return false, errors.New("the tree is of an earlier release, so nothing was changed: first start its nodes with this one")
 	}
 	next := c.Policy
 	next.ACLs, next.Audit = next.ACLs || change.AllowACLs, *cmp.Or(change.Audit, &next.Audit)

@@ -66,7 +66,7 @@ var (
 type Stored struct {
 	*Config
 	ETag bucket.ETag
-	// older is set if it was read in a format from before the previous level.
+	// older is set if it was read in format 1 or 2, which this release cannot write.
 	older bool
 }
 
@@ -108,7 +108,7 @@ func (s *Store) Reload(ctx context.Context, have Stored) (Stored, error) {
 		}
 		c, err := decode(object)
 		if err == nil {
-			return Stored{Config: c, ETag: etag, older: object[len(magic)] < level.Oldest.Number()}, nil
+			return Stored{Config: c, ETag: etag, older: object[len(magic)] < c.Level.Number()}, nil
 		}
 		body := xxh3.Hash(object) // Damage in transit differs from one read to the next.
 		if readsOf[body]++; readsOf[body] == requestTries || try == requestTries*requestTries {
@@ -139,12 +139,11 @@ func (s *Store) FormatAt(ctx context.Context, cluster ident.Cluster, shards int,
 		Cluster: cluster,
 		CacheID: ident.Mint[ident.CacheID](s.random),
 		Epoch:   1,
+		Level:   at,
+		Offered: at,
 		Shards:  make([]Shard, shards),
 		Writes:  []WriteID{ident.Mint[WriteID](s.random)},
 		Changed: slices.Repeat([]ident.Epoch{1}, shards),
-	}
-	if at > level.Oldest {
-		first.Level, first.Offered = at, at
 	}
 	stored, err := s.write(ctx, 0, first, bucket.IfAbsent)
 	if errors.Is(err, ErrSuperseded) {
@@ -201,7 +200,7 @@ func (s *Store) Update(ctx context.Context, change func(draft *Config) (bool, er
 		if changed, err := change(draft); err != nil || !changed {
 			return current, err
 		}
-		if current.older && len(current.Nodes) > 0 {
+		if current.older && len(draft.Nodes) > 0 {
 			return current, ErrOlderNodes
 		}
 		if current, err = s.Commit(ctx, current, draft); err == nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
@@ -20,7 +19,7 @@ var RuleListWokenSuccessor = rule.Declare("a dormant segment is listed once a la
 // configuration to give it a successor. That needs an epoch above the handoff's, so the draft then stands for two.
 func (c *Config) DeclareSuccessorsOfHandoffs() {
 	declaredIn := c.Epoch
-	if handoffs, _ := c.DeclaredAfter(declaredIn - 1); handoffs == 0 || !level.HandoffSuccessors.Open(c.Level) {
+	if handoffs, _ := c.DeclaredAfter(declaredIn - 1); handoffs == 0 {
 		return
 	}
 	c.Epoch++
@@ -34,7 +33,7 @@ func (c *Config) DeclareSuccessorsOfHandoffs() {
 // declareSuccessor gives a shard's newest segment a successor at c.Epoch if it can have one.
 func (c *Config) declareSuccessor(shard ident.Shard) (changed bool) {
 	serving := c.Shards[shard].Newest()
-	if serving.Successor.Epoch != 0 || serving.Epoch >= c.Epoch || !level.DormantSuccessors.Open(c.Level) {
+	if serving.Successor.Epoch != 0 || serving.Epoch >= c.Epoch {
 		return false
 	}
 	others := serving.otherReplicas()

@@ -24,15 +24,10 @@ func justStarted(t *testing.T, at level.Level) *config.Config {
 	return c
 }
 
-func TestASuccessorWaitsForTheLevel(t *testing.T) {
-	c := justStarted(t, 0)
-	if dormant := c.Shards[0].Dormant(c.Epoch); dormant != nil {
-		t.Fatalf("the previous level has the successor %+v", dormant)
-	}
-	c = c.Draft()
-	c.Level = level.Current
-	if !c.ApplyShardReport(config.ShardReport{Epoch: 1}) || !c.Shards[0].IsDormant(3) || c.Shards[0].Dormant(3).Replica(1) != nil {
-		t.Errorf("after finalizing, the successor is %+v", c.Shards[0].Dormant(3))
+func TestASegmentGetsOneSuccessorOnceItHasStarted(t *testing.T) {
+	c := justStarted(t, level.Current)
+	if !c.Shards[0].IsDormant(2) || c.Shards[0].Dormant(2).Replica(1) != nil {
+		t.Errorf("the successor is %+v", c.Shards[0].Dormant(2))
 	}
 	if c = c.Draft(); c.ApplyShardReport(config.ShardReport{Epoch: 1}) {
 		t.Error("a repeated report has changed the configuration")

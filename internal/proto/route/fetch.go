@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
@@ -186,6 +187,9 @@ func (r *Router) fetch(ctx context.Context, addr string, have *Table, wait time.
 		return 0, wire.Errorf(wire.Busy, "%s has not yet read the configuration", addr)
 	}
 	if r.hearCrowd(d.Crowd); d.Epoch > have.Epoch {
+		if d.Level < level.Previous {
+			return 0, wire.Errorf(wire.Invalid, "%s serves the tree at level %v, and %v", addr, d.Level, level.ErrOutdated)
+		}
 		table, err := d.apply(have)
 		if err != nil {
 			return 0, err

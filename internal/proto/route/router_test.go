@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/testkit/wiretest"
@@ -145,6 +146,18 @@ func TestRetriesBackOff(t *testing.T) {
 			if len(tried) > 150 {
 				f.Fatalf("%d tries in two seconds", len(tried))
 			}
+		}
+	})
+}
+
+func TestAClusterBelowThePreviousLevelIsRefused(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		outdated := testConfig(2, 5, atN1)
+		outdated.Offered--
+		f.publish(outdated, f.nodes...)
+		err := f.newRouter(f.Client("late", creds.Client), n1).Ready(f.Context())
+		if !wire.Is(err, wire.Invalid) || !strings.Contains(err.Error(), level.ErrOutdated.Error()) {
+			f.Errorf("the router gives %v", err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/testkit/wiretest"
@@ -14,7 +15,7 @@ import (
 
 // testConfig has active nodes n1, n2, ... with boots 1, 2, ..., and a shard for each list of segments.
 func testConfig(epoch ident.Epoch, nodes int, shards ...[]config.Segment) *config.Config {
-	c := &config.Config{Epoch: epoch, CacheID: 9}
+	c := &config.Config{Epoch: epoch, CacheID: 9, Offered: level.Previous}
 	for i := 1; i <= nodes; i++ {
 		name := fmt.Sprint("n", i)
 		c.Nodes = append(c.Nodes, config.Node{Name: ident.NodeName(name), Addr: wiretest.Addr(name), State: config.Active, Boot: ident.Boot(i)})

@@ -86,6 +86,11 @@ func (m *Member) Join(ctx context.Context) error {
 		if err := join.Check(c); err != nil {
 			return err
 		}
+		if c.Outdated() && m.o.MayRaise != nil {
+			if err := m.o.MayRaise(ctx, c); err != nil {
+				return err
+			}
+		}
 		if err := m.checkAlone(ctx, c); err != nil {
 			return err
 		}

@@ -70,6 +70,8 @@ type Options struct {
 	Fenced func()
 	// Refuse, if set, is given the configurations from before the node has joined, since it answers commands meanwhile.
 	Refuse func(*config.Config)
+	// MayRaise, if set, is asked before a join that would raise an outdated tree. Its refusal ends the Join.
+	MayRaise func(context.Context, *config.Config) error
 	// CopyAccess, if set, is as watermark.CopyAccess.
 	CopyAccess func(context.Context, *config.Config) error
 	Work       Work
@@ -104,7 +106,6 @@ type Member struct {
 	ranks    map[ident.Boot]rank // of the nodes in stored
 	replaced chan struct{}       // closed when stored is
 	arrivals []arrival           // in order of epoch
-	schedule int64               // as in planner.View
 
 	report     planner.Report // never changed in place
 	reportedAt clock.Instant
@@ -206,8 +207,8 @@ func (m *Member) current() (config.Stored, <-chan struct{}) {
 // install adopts a configuration if it is later than the one in use.
 func (m *Member) install(next config.Stored) {
 	// These come first, so that a finalized configuration is never passed to the previous release.
-	m.o.Server.SetLevel(next.Level)
-	m.o.Peers.SetLevel(next.Level)
+	m.o.Server.SetLevel(next.Floor())
+	m.o.Peers.SetLevel(next.Floor())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.stored.Config != nil && (next.Epoch <= m.stored.Epoch || next.Cluster != m.stored.Cluster) {
@@ -217,7 +218,7 @@ func (m *Member) install(next config.Stored) {
 		m.finish(ErrOtherLife)
 		return
 	}
-	m.stored, m.schedule = next, next.ScheduleSince(m.stored.Config, m.schedule)
+	m.stored = next
 	m.ranks = make(map[ident.Boot]rank, len(next.Nodes))
 	for place, n := range next.BySeniority() {
 		m.ranks[n.Boot] = rank{place, n.Zone}

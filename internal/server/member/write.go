@@ -161,10 +161,12 @@ func (m *Member) logChanges(before, after *config.Config) {
 	if before.Run != after.Run {
 		log.Info(fmt.Sprintf("the cluster is %v", after.Run))
 	}
-	if before.Level != after.Level {
+	if before.Outdated() && !after.Outdated() {
+		log.Info("the tree of an earlier release is raised", "from", before.Level.Number(), "level", after.Level.Number())
+	} else if before.Level != after.Level {
 		log.Info("the upgrade is finalized", "level", after.Level.Number())
 	}
-	if before.Offered != after.Offered {
+	if before.EnteringLevel() && !after.EnteringLevel() {
 		log.Info("every shard has entered the new level", "level", after.Offered.Number())
 	}
 	if handoffs, takeovers := after.DeclaredAfter(before.Epoch); handoffs+takeovers > 0 {

@@ -183,11 +183,12 @@ func (n *Node) start(ctx context.Context, o Options) error {
 
 	// A new volume is stamped with the credential's cluster, so the bucket must confirm that first.
 	store := config.NewStore(o.Bucket, o.Random)
+	old := oldNodes{&o, n.addr, store}
 	var loaded config.Stored
 	used, older, err := volume.Peek(o.Journal)
 	if err == nil && (!used || older) {
 		if loaded, err = load(ctx, store, o, used); err == nil {
-			err = n.refuseOlderNodes(ctx, o, loaded.Config)
+			err = old.refuseAnswering(ctx, loaded.Config)
 		}
 	}
 	if err != nil {
@@ -200,7 +201,10 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		// If the bucket answers, whoever waits for Listening hears of a refusal first.
 		glance, cancel := context.WithTimeout(ctx, glanceTimeout)
 		loaded, err = load(glance, store, o, false)
-		if cancel(); err != nil && !errors.Is(err, config.ErrUnreachable) && !errors.Is(err, context.DeadlineExceeded) {
+		if cancel(); err == nil {
+			err = old.refuseAnswering(ctx, loaded.Config)
+		}
+		if err != nil && !errors.Is(err, config.ErrUnreachable) && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 	}
@@ -229,7 +233,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	n.parts.refuse(loaded.Config)
 	n.member = member.New(member.Options{
 		Name: o.Name, Zone: o.Zone, Addr: n.addr, Volume: n.parts.volume.ID(), Boot: boot, Spot: o.Spot,
-		Store: store, Loaded: loaded, Fenced: o.Fenced, Refuse: n.parts.refuse, Work: &n.parts,
+		Store: store, Loaded: loaded, Fenced: o.Fenced, Refuse: n.parts.refuse, MayRaise: old.refuseAny, Work: &n.parts,
 		CopyAccess: func(ctx context.Context, c *config.Config) error { return watermark.CopyAccess(ctx, o.Bucket, c) },
 		Server:     n.parts.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
 	})

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 	"time"
 )
 
@@ -22,11 +21,6 @@ func (n *Node) Quit(ctx context.Context) error {
 				"and `shoal status` says what the drain waits for", "notice", n.notice)
 		})
 		defer late.Stop()
-		ctx, cancel := context.WithTimeout(ctx, n.notice)
-		var hurrying sync.WaitGroup
-		hurrying.Go(func() { hurryOldOwners(ctx, n.parts.volume.ID(), n.member.Config, n.flushOn) })
-		defer hurrying.Wait()
-		defer cancel()
 	}
 	defer func() {
 		if n.quits.Add(-1) == 0 {

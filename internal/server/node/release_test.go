@@ -1,11 +1,6 @@
 package node_test
 
 import (
-	"bytes"
-	"context"
-	"crypto/tls"
-	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,64 +8,15 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
-	"github.com/shoal-fs/shoal/internal/server/node"
 	"github.com/shoal-fs/shoal/internal/server/tier"
-	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
-	"github.com/shoal-fs/shoal/internal/testkit/simnet"
 )
-
-// Node b still runs 0.2.0, of which only the greeting is played here. Node a has been given this release.
-func TestARunningClusterOfAnEarlierReleaseIsLeftAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, network := unpackTree(t, "testdata/0.2.0-crashed.zip"), simnet.New(1)
-		credential := must(creds.Load(filepath.Join(s.dir, "node.pem")))
-		listener := tls.NewListener(must(network.Host("b").Listen("b:1")), &tls.Config{Certificates: []tls.Certificate{credential.Certificate()}})
-		defer listener.Close()
-		go func() {
-			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-				go func() {
-					defer conn.Close()
-					_, _ = io.WriteString(conn, "shoal\x02\x00\x00\x00\x00")
-					_, _ = io.Copy(io.Discard, conn)
-				}()
-			}
-		}()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-
-		identity := filepath.Join(s.dir, "a", "identity")
-		before := must(os.ReadFile(identity))
-		started, err := node.Start(ctx, node.Options{
-			Name: "a", Zone: "a", Credential: credential, Bucket: s.bucket, Listen: "a:1", Journal: volume.Dir(filepath.Join(s.dir, "a")),
-			JournalBytes: volume.MinLimit, Network: network.Host("a"), Clock: clock.Virtual{}, Log: slog.New(slog.DiscardHandler),
-		})
-		if err == nil {
-			started.Close()
-		}
-		if !wire.OtherVersion(err) || !bytes.Equal(before, must(os.ReadFile(identity))) {
-			t.Errorf("the start gives %v, and must leave the journal to the release that runs", err)
-		}
-
-		operator := &admin.Cluster{Client: wire.NewClient(wire.ClientOptions{Network: network.Host("operator"), Credential: credential}), Bucket: s.bucket}
-		defer operator.Client.Close()
-		_, looking := operator.Status(ctx)
-		if flushing := operator.Flush(ctx, nil); !wire.OtherVersion(looking) || !wire.OtherVersion(flushing) || ctx.Err() != nil {
-			t.Errorf("a status gives %v, and a flush %v", looking, flushing)
-		}
-		if running, err := operator.AnyRunning(ctx); !running && err == nil {
-			t.Error("a salvage would give up every journal")
-		}
-	})
-}
 
 func TestASalvageAfterTheWayBackBringsNothingOfTheUpgradeBack(t *testing.T) {
 	salvageAfterTheWayBack(t, false, false)
@@ -113,7 +59,7 @@ func sealAsAnEarlierRelease(t *testing.T, b bucket.Bucket, c *config.Config) {
 		return err
 	}))
 	frozen := store.Freeze()
-	frozen.Note = append([]byte{1}, watermark.At(base.Through, time.Now().Add(time.Hour)).Note(0, 0)[1:17]...)
+	frozen.Note = append([]byte{1}, watermark.At(base.Through, time.Now().Add(time.Hour)).Note(0)[1:17]...)
 	_, _, err := frozen.Write(t.Context())
 	check(t, err)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/keyring"
 	"github.com/shoal-fs/shoal/internal/ops/restore"
@@ -34,7 +35,7 @@ func (s *site) restoreFrom(backup bucket.Bucket) error {
 	return os.Rename(ring.Credential(creds.Node), filepath.Join(s.dir, "node.pem"))
 }
 
-func TestTheStoppedTreeOfEachReleaseIsRestoredAtItsLevel(t *testing.T) {
+func TestTheStoppedTreeOfEachReleaseIsRestored(t *testing.T) {
 	for _, path := range slices.DeleteFunc(must(filepath.Glob("testdata/*.zip")), isBackup) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -48,7 +49,11 @@ func TestTheStoppedTreeOfEachReleaseIsRestoredAtItsLevel(t *testing.T) {
 					return
 				}
 				check(t, err)
-				if restored := must(admin.Config(t.Context(), s.bucket)); restored.Level != stored.Level {
+				want := stored.Level
+				if want < level.Previous {
+					want = level.Current
+				}
+				if restored := must(admin.Config(t.Context(), s.bucket)); restored.Level != want || restored.Outdated() {
 					t.Errorf("the level has gone from %v to %v", stored.Level, restored.Level)
 				}
 				s.start(3)

@@ -280,6 +280,9 @@ func unpackTree(t *testing.T, path string) *site {
 	return s
 }
 
+// freshSeed has started no stored tree. With the seed that has, each node would have the boot id of its predecessor.
+const freshSeed = 100
+
 func isBackup(path string) bool { return strings.HasSuffix(path, "-backup.zip") }
 
 func openTree(t *testing.T, path string) {
@@ -287,12 +290,21 @@ func openTree(t *testing.T, path string) {
 	if isBackup(path) {
 		check(t, s.restoreFrom(s.bucket))
 	}
-	s.start(3)
+	wantLevel := level.Current
+	if !strings.HasSuffix(path, "-finalizing.zip") && strings.HasPrefix(filepath.Base(path), level.PreviousRelease) {
+		wantLevel = level.Previous
+	}
+	s.start(freshSeed)
 	defer s.crash()
+	if c := s.config(); c.Level != wantLevel || c.Outdated() {
+		t.Errorf("the tree is served at level %v, and offers level %v", c.Level, c.Offered)
+	}
 	defer time.AfterFunc(time.Minute, func() { s.inner.Close() }).Stop() // a shard that cannot be read is waited for without end
 	s.checkHeld()
 	s.checkListing()
 	s.checkFeatures()
+	s.expectSound()
+	s.expectCounted()
 	s.plant("new")
 	check(t, s.admin.Flush(t.Context(), nil))
 
@@ -317,6 +329,16 @@ func (s *site) expectSound() {
 	}
 }
 
+// expectCounted compares the tree's usage, which trees before level 4 lack, with a walk.
+func (s *site) expectCounted() {
+	inodes := map[ident.Ino]bool{}
+	s.walk(s.tree.FS(), func(_ string, info fs.FileInfo) { inodes[inoOf(info)] = true })
+	time.Sleep(5 * time.Second) // for the count and its reports
+	if usage := must(s.admin.Status(s.Context())).TreeUsage; usage.MissingShards > 0 || usage.Files != int64(len(inodes)) {
+		s.Errorf("the tree has %d inodes, and its usage is %+v", len(inodes), usage)
+	}
+}
+
 func (s *site) expectListing(want string) {
 	s.Helper()
 	if got := s.listing(); got != want {
@@ -328,13 +350,17 @@ func TestStoredTrees(t *testing.T) {
 	if *storeAs != "" {
 		synctest.Test(t, storeTrees)
 	}
-	paths := must(filepath.Glob("testdata/*.zip"))
+	forEachStored(t, "*", openTree)
+}
+
+func forEachStored(t *testing.T, pattern string, test func(t *testing.T, path string)) {
+	paths := must(filepath.Glob("testdata/" + pattern + ".zip"))
 	if len(paths) == 0 {
 		t.Fatal("there is no stored tree")
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { openTree(t, path) })
+			synctest.Test(t, func(t *testing.T) { test(t, path) })
 		})
 	}
 }

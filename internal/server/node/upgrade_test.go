@@ -64,7 +64,7 @@ func (s *site) crashWhileFinalizing() {
 
 func TestATreeThatCrashedWhileFinalizingOpensWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := unpackTree(t, "testdata/0.3.0-crashed.zip")
+		s := unpackTree(t, "testdata/0.5.0-crashed.zip")
 		s.start(3)
 		s.plant("new")
 		listing := s.listing()
@@ -83,11 +83,11 @@ func TestATreeThatCrashedWhileFinalizingOpensWhole(t *testing.T) {
 
 func TestATreeStaysAtThePreviousLevelUntilItIsFinalized(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := unpackTree(t, "testdata/0.3.0-stopped.zip")
+		s := unpackTree(t, "testdata/0.5.0-stopped.zip")
 		s.start(3)
 		s.plant("new")
 		s.stop()
-		s.expectShardsAt(level.Oldest)
+		s.expectShardsAt(level.Previous)
 
 		s.admin.Client = wire.NewClient(wire.ClientOptions{Network: s.net.Host("operator"), Credential: must(creds.Load(filepath.Join(s.dir, "node.pem")))})
 		defer s.admin.Client.Close()
@@ -102,8 +102,8 @@ func TestATreeStaysAtThePreviousLevelUntilItIsFinalized(t *testing.T) {
 // Were the level lost, a node of the previous release could join, and would drop what the shards have stored since.
 func TestASalvageWithNoConfigurationKeepsTheLevel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, want := range []level.Level{level.Oldest, level.Current} {
-			s := unpackTree(t, "testdata/0.3.0-stopped.zip")
+		for _, want := range []level.Level{level.Previous, level.Current} {
+			s := unpackTree(t, "testdata/0.5.0-stopped.zip")
 			if s.start(3); want == level.Current {
 				s.finalize()
 			}
@@ -125,12 +125,12 @@ func TestASalvageWithNoConfigurationKeepsTheLevel(t *testing.T) {
 // A node that has yet to hear of the level is staged by taking the level out of the configuration of a stopped tree.
 func TestAShardKeepsItsLevelOnNodesThatHaveNotHeardOfIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := unpackTree(t, "testdata/0.3.0-stopped.zip")
+		s := unpackTree(t, "testdata/0.5.0-stopped.zip")
 		s.start(3)
 		s.finalize()
 		s.stop()
 		behind := s.config()
-		behind.Level, behind.Offered = 0, 0
+		behind.Level, behind.Offered = level.Previous, level.Previous
 		check(t, s.bucket.Delete(t.Context(), []string{config.Key}))
 		must(config.NewStore(s.bucket, ident.SeededRandom(5)).Replace(t.Context(), behind))
 

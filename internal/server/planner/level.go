@@ -10,19 +10,10 @@ import (
 // RuleOfferAfterShards keeps clients from relying on a level that some shard's next owner might not have heard of.
 var RuleOfferAfterShards = rule.Declare("a level is offered only once every shard has it in its log")
 
-// followUpgrade records which level each boot knows, finalizes when that is due, and offers the level once every shard
-// has entered it. A join records the first too, but an old node drops the field whenever it writes the configuration.
-func (p *plan) followUpgrade(now time.Time, schedule int64) {
-	for _, n := range p.nodes {
-		if n.report != nil && n.report.Knows > n.Knows {
-			n.Knows, p.changed = n.report.Knows, true
-		}
-	}
-	if schedule != 0 && p.FinalizeTo != level.Current && p.Level < level.Current {
-		p.FinalizeAt, p.FinalizeTo, p.changed = schedule, level.Current, true
-	}
-	// An earlier release has set any other for its own level, or has kept it while all the nodes went back.
-	if p.FinalizeAt != 0 && p.FinalizeTo != level.Current {
+// followUpgrade finalizes when that is due, and offers the level once every shard has entered it.
+func (p *plan) followUpgrade(now time.Time) {
+	// A node of the previous release that writes its own join leaves the schedule standing.
+	if p.FinalizeAt != 0 && (p.FinalizeTo != level.Current || len(p.OldNodes()) > 0) {
 		p.FinalizeAt, p.changed = 0, true
 	}
 	if p.FinalizingIsDue(now) {

@@ -15,18 +15,20 @@ import (
 
 var finalize = planner.Request{Finalize: &planner.Finalizing{}}
 
-// upgradedBut has all nodes report this release's level, except those with the numbers.
+// upgradedBut records all nodes as knowing this release's level, except those with the numbers.
 func (m *model) upgradedBut(old ...int) {
-	m.amend = func(r *planner.Report) {
-		if !slices.ContainsFunc(old, func(i int) bool { return m.c.NodeByName(nodeName(i)).Boot == r.Boot }) {
-			r.Knows = level.Current
+	next := m.c.Draft()
+	for i := range next.Nodes {
+		if n := &next.Nodes[i]; !slices.ContainsFunc(old, func(i int) bool { return nodeName(i) == n.Name }) {
+			n.Knows = level.Current
 		}
 	}
+	m.publish(next)
 	m.run(time.Second)
 }
 
 func (m *model) joinOfOldNode() planner.Request {
-	return planner.Request{Join: &planner.Join{Name: "late", Zone: "a", Addr: "elsewhere", Volume: 99, Boot: 99, CacheID: 99, Seen: m.c.Epoch}}
+	return planner.Request{Join: &planner.Join{Name: "late", Zone: "a", Addr: "elsewhere", Volume: 99, Boot: 99, CacheID: 99, Seen: m.c.Epoch, Knows: level.Previous}}
 }
 
 func TestFinalizingNamesEachNodeThatMayBeOld(t *testing.T) {
@@ -36,7 +38,7 @@ func TestFinalizingNamesEachNodeThatMayBeOld(t *testing.T) {
 	m.silence(m.c.NodeByName("n5").Boot) // which is new, and may stay down
 	m.run(5 * time.Second)
 	err := m.request(finalize)
-	if !errors.Is(err, config.ErrOldNodes) || m.c.Level != 0 {
+	if !errors.Is(err, config.ErrOldNodes) || m.c.Level != level.Previous {
 		t.Fatalf("finalizing gives %v, and level %v", err, m.c.Level)
 	}
 	if text := err.Error(); !strings.Contains(text, "drain them: n1. ") || !strings.HasSuffix(text, "disk is gone: n4") {
@@ -54,20 +56,6 @@ func TestANodeThatGoesBackIsOldAgain(t *testing.T) {
 	defer config.RuleFinalizeAllNew.Omit()()
 	if err := m.request(finalize); err != nil {
 		t.Errorf("without its rule, finalizing gives %v", err)
-	}
-}
-
-func TestWhatAnOldWriterDropsIsRecordedAgain(t *testing.T) {
-	m := settledModel(t, 3, 8)
-	m.upgradedBut()
-	dropped := m.c.Draft()
-	for i := range dropped.Nodes {
-		dropped.Nodes[i].Knows = 0
-	}
-	m.publish(dropped)
-	m.run(time.Second)
-	if err := m.request(finalize); err != nil || m.c.Level != level.Current {
-		t.Errorf("finalizing gives %v, and level %v", err, m.c.Level)
 	}
 }
 
@@ -136,31 +124,50 @@ func TestAnOldJoinCallsOffAScheduledFinalizing(t *testing.T) {
 
 func TestAScheduleDoesNotOutlastTheJoinThatAnOldNodeWrites(t *testing.T) {
 	m := settledModel(t, 3, 8)
-	m.upgradedBut()
-	next := m.c.Draft()
-	if next.Nodes[0].Knows = 0; next.ScheduleSince(m.c, 1) != 1 {
-		t.Error("the schedule has ended with no join")
-	}
-	if next.Nodes[0].Boot++; next.ScheduleSince(m.c, 1) != 0 {
-		t.Error("the schedule stands")
+	m.upgradedBut(1)
+	m.c.FinalizeAt, m.c.FinalizeTo = 1, level.Current
+	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
+		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
 	}
 }
 
 func TestAnEarlierReleasesScheduleFinalizesNothing(t *testing.T) {
 	m := settledModel(t, 3, 8)
 	m.upgradedBut()
-	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Current-2, level.Current-2, 1
+	m.c.FinalizeAt, m.c.FinalizeTo = 1, level.Previous
 	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
 		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
 	}
 }
 
-// All the nodes have been back on the previous release, so none remembers the schedule.
-func TestAScheduleEndsWithAWayBackOfTheWholeCluster(t *testing.T) {
+func TestNoEarlierReleaseCanJoinARaisedTree(t *testing.T) {
+	oldNodeJoins := func() bool {
+		m := settledModel(t, 3, 8)
+		m.c.Level, m.c.Offered = level.Previous-1, level.Previous-1
+		m.c.Raise()
+		return m.request(m.joinOfOldNode()) == nil
+	}
+	if oldNodeJoins() {
+		t.Error("a node of the previous release joins")
+	}
+	defer config.RuleRaisePastOld.Omit()()
+	if !oldNodeJoins() {
+		t.Error("the check passes without its rule")
+	}
+}
+
+// An old node may have joined in any epoch that the joiner has not looked at.
+func TestAJoinRaisesOnlyTheOutdatedEpochThatItHasSeen(t *testing.T) {
 	m := settledModel(t, 3, 8)
-	m.upgradedBut()
-	m.c.Level, m.c.Offered, m.c.FinalizeAt = level.Four, level.Four, 1 // That has dropped FinalizeTo.
-	if m.run(time.Second); m.c.Level == level.Current || m.c.FinalizeAt != 0 {
-		t.Errorf("the level is %d, and the time %d", m.c.Level, m.c.FinalizeAt)
+	m.c.Level, m.c.Offered = level.Previous, level.Previous-1
+	request := m.joinOfOldNode()
+	request.Join.Knows = level.Current
+	m.publish(m.c.Draft())
+	if err := m.request(request); !errors.Is(err, planner.ErrOutdated) || !m.c.Outdated() {
+		t.Errorf("a join from before the last epoch gives %v, and level %v", err, m.c.Level)
+	}
+	request.Join.Seen = m.c.Epoch
+	if err := m.request(request); err != nil || m.c.Level != level.Current || m.c.Offered != level.Previous {
+		t.Errorf("the join gives %v and level %v, with level %v offered", err, m.c.Level, m.c.Offered)
 	}
 }

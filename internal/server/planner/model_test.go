@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
@@ -44,6 +45,7 @@ func newModel(t failer, shards int) *model {
 	return &model{
 		failer: t, flushing: true,
 		c: &config.Config{
+			Level: level.Previous, Offered: level.Previous,
 			Cluster: 1, CacheID: 1, Epoch: 1, Writes: []config.WriteID{1},
 			Shards: make([]config.Shard, shards), Changed: make([]ident.Epoch, shards),
 		},
@@ -77,7 +79,7 @@ func (m *model) boot(i, zones int, emptyDisk bool) {
 	m.ids++
 	join := planner.Join{
 		Name: nodeName(i), Zone: ident.Zone(rune('a' + i%zones)), Addr: "somewhere", Volume: ident.Volume(m.ids), Boot: ident.Boot(m.ids),
-		Seen: m.c.Epoch, CacheID: ident.CacheID(m.ids + 1),
+		Seen: m.c.Epoch, CacheID: ident.CacheID(m.ids + 1), Knows: level.Previous,
 	}
 	if n := m.c.NodeByName(join.Name); n != nil {
 		m.silence(n.Boot)

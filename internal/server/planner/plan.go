@@ -48,8 +48,6 @@ type View struct {
 	Sparing bool
 	// Now is the time of day, which only an operator's schedule goes by.
 	Now time.Time
-	// Schedule is what config.Config.ScheduleSince has made of the epochs that the planning node has seen.
-	Schedule int64
 }
 
 // Plan returns the next configuration, or nil if there is nothing to change.
@@ -72,7 +70,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.findStandIns()
 	sparing := view.Sparing && p.Run == config.Running && !slices.ContainsFunc(p.nodes, (*node).overdue)
 	p.applyReports(sparing)
-	p.followUpgrade(view.Now, view.Schedule)
+	p.followUpgrade(view.Now)
 	p.count()
 	p.stopIfAllQuit()
 	p.recallForStop()

@@ -212,7 +212,7 @@ func TestUnevenLoadIsSpreadOnce(t *testing.T) {
 func TestLateJoinOfADeadProcessIsRefused(t *testing.T) {
 	m := settledModel(t, 3, 3)
 	n := m.c.Nodes[0]
-	late := planner.Join{Name: n.Name, Zone: n.Zone, Addr: n.Addr, Volume: n.Volume, Boot: 99, Seen: m.c.Epoch, CacheID: 5}
+	late := planner.Join{Name: n.Name, Zone: n.Zone, Addr: n.Addr, Volume: n.Volume, Boot: 99, Seen: m.c.Epoch, CacheID: 5, Knows: n.Knows}
 	m.boot(0, 3, false)
 	if err := m.request(planner.Request{Join: &late}); !errors.Is(err, planner.ErrOutdated) {
 		t.Error(err)
@@ -225,7 +225,7 @@ func TestLostVolumeNeverRejoins(t *testing.T) {
 	if _, err := planner.DeclareLost(draft, n.Name); err != nil {
 		t.Fatal(err)
 	}
-	join := planner.Join{Name: n.Name, Zone: n.Zone, Addr: n.Addr, Volume: n.Volume, Boot: 99, Seen: draft.Epoch, CacheID: 5}
+	join := planner.Join{Name: n.Name, Zone: n.Zone, Addr: n.Addr, Volume: n.Volume, Boot: 99, Seen: draft.Epoch, CacheID: 5, Knows: n.Knows}
 	if join.Check(draft) == nil {
 		t.Error("it may rejoin")
 	}

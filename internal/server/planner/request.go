@@ -71,7 +71,7 @@ type Request struct {
 	// UnusedToo keeps the place of another.
 	UnusedToo int
 
-	// A node of release 0.3.0 takes a request that it does not know for an empty revocation, and reports success. So the
+	// A node takes a request that it does not know for an empty revocation, and reports success. So the
 	// fields below are never sent in a Request: each has a method of its own.
 
 	Finalize *Finalizing `msg:"-"`
@@ -258,6 +258,12 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	}
 	if draft.Run == config.Stopped && draft.Epoch-1 > j.Seen || Fenced(draft, j.Name, j.Volume, j.Spot) != nil {
 		return false, ErrOutdated // only a process that has seen the stop may undo it
+	}
+	if draft.Outdated() && j.Knows >= level.Current {
+		if draft.Epoch-1 > j.Seen {
+			return false, ErrOutdated // An old node may have joined since the joiner looked for those.
+		}
+		draft.Raise()
 	}
 	if draft.AwaitsLife() { // so any copy of the bucket that was made until now goes on to another life
 		draft.BeginLife(j.CacheID)

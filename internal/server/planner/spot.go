@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -48,5 +47,5 @@ func (j *Join) checkSpot(c *config.Config) error {
 		return fmt.Errorf("%d segments have a copy in this journal folder, so it must not vanish: "+
 			"start node %s without --spot, and drain it first", held, j.Name)
 	}
-	return level.SpotNodes.Check(c.Level)
+	return nil
 }

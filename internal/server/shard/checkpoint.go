@@ -57,7 +57,7 @@ func (o flusher) commitCheckpoint(ctx context.Context, mode freeing) error {
 		}
 		digest := digestOf(o.commits.Store(), oldest)
 		frozen, pending, emptied = o.commits.Freeze(), o.commits.Pending(), len(o.emptied)
-		frozen.Digest, frozen.Note = digest, o.markAt(next.Through).Note(o.cacheID(), o.commits.Summary().Level)
+		frozen.Digest, frozen.Note = digest, o.markAt(next.Through).Note(o.cacheID())
 		return nil
 	})
 	if err != nil {

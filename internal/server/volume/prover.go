@@ -38,7 +38,7 @@ func (p *prover) wake() {
 	}
 }
 
-// KeepProof gives the folder a proof file, and the version that promises one, which release 0.3.0 refuses. It does not wait.
+// KeepProof gives the folder a proof file, and the version that promises one. It does not wait.
 func (v *Volume) KeepProof() {
 	v.mu.Lock()
 	defer v.mu.Unlock()

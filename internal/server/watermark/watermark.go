@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -52,11 +51,8 @@ func (m Mark) Time() time.Time {
 }
 
 // Note returns the form in which a checkpoint's seal holds the checkpoint's own mark, and the life that stored it.
-func (m Mark) Note(life ident.CacheID, at level.Level) []byte {
-	note := []byte{2}
-	if level.GuardedSeals.Open(at) {
-		note[0] = noteVersion
-	}
+func (m Mark) Note(life ident.CacheID) []byte {
+	note := []byte{noteVersion}
 	for _, word := range []uint64{uint64(m.Pos), uint64(m.At), uint64(life)} {
 		note = binary.LittleEndian.AppendUint64(note, word)
 	}

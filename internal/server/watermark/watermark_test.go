@@ -10,7 +10,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -167,11 +166,14 @@ func TestAccessThatThePlannerHasCopiedCostsTheTimeOfOneRequest(t *testing.T) {
 }
 
 // Releases up to 0.4.0 read versions 1 and 2, and their salvages leave a shard with any other alone.
-func TestOnlyTheSealsOfAFinalizedTreeKeepEarlierReleasesOut(t *testing.T) {
-	for _, at := range []level.Level{0, level.Four, level.Current} {
-		note := Mark{Pos: 1, At: 2}.Note(3, at)
-		if mark, life, err := ParseNote(note); err != nil || mark != (Mark{1, 2}) || life != 3 || note[0] > 2 != (at > level.Four) {
-			t.Errorf("at level %v the note is %x: %v", at, note, err)
+func TestASealKeepsTheSalvagesOfOldReleasesOut(t *testing.T) {
+	note := Mark{Pos: 1, At: 2}.Note(3)
+	if note[0] <= 2 {
+		t.Errorf("the note is %x", note)
+	}
+	for _, note[0] = range []byte{note[0], 2} {
+		if mark, life, err := ParseNote(note); err != nil || mark != (Mark{1, 2}) || life != 3 {
+			t.Errorf("the note %x gives %v and life %v: %v", note, mark, life, err)
 		}
 	}
 }

@@ -460,7 +460,7 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 	return err
 }
 
-// Finalize raises a cluster that began at level.Oldest, and returns once every running client has heard of that.
+// Finalize raises a cluster that began at level.Previous, and returns once every running client has heard of that.
 func (c *Cluster) Finalize(ctx context.Context) error {
 	if err := c.Admin().Finalize(ctx, nil); err != nil {
 		return err

@@ -11,14 +11,11 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/creds"
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
-	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // expectLevel checks the version byte in the bucket, and what an operator and a client are told.
@@ -27,8 +24,9 @@ func (w *world) expectLevel(want level.Level) {
 	object, _, err := w.Bucket.Get(w.ctx, config.Key, bucket.Range{})
 	w.check(err)
 	_, rest, _ := bytes.Cut(object, []byte("\n"))
-	told, err := w.Admin().Level(w.ctx)
+	status, err := w.Admin().Status(w.ctx)
 	w.check(err)
+	told := level.Level(status.OfferedLevel)
 	if n := want.Number(); rest[0] != n || told.Number() != n || w.reader.Level().Number() != n {
 		w.Fatalf("the configuration has version %d, an operator sees level %v and a client %v, want %v", rest[0], told, w.reader.Level(), want)
 	}
@@ -39,9 +37,9 @@ func TestANewTreeHasTheCurrentLevel(t *testing.T) {
 }
 
 func TestFinalizingUnderLoad(t *testing.T) {
-	simulateAt(t, level.Oldest, 3, func(w *world) {
+	simulateAt(t, level.Previous, 3, func(w *world) {
 		w.within(time.Second, "growing", func() { w.check(w.Scale(w.ctx, 4)) })
-		w.expectLevel(level.Oldest)
+		w.expectLevel(level.Previous)
 		w.within(time.Second, "finalizing", func() { w.check(w.Finalize(w.ctx)) })
 		w.expectLevel(level.Current)
 		w.check(w.Finalize(w.ctx))
@@ -50,11 +48,11 @@ func TestFinalizingUnderLoad(t *testing.T) {
 }
 
 func TestFinalizingLater(t *testing.T) {
-	simulateAt(t, level.Oldest, 3, func(w *world) {
+	simulateAt(t, level.Previous, 3, func(w *world) {
 		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(5*time.Second), nil))
 		w.check(w.Admin().FinalizeAt(w.ctx, time.Time{}, nil))
 		time.Sleep(10 * time.Second)
-		w.expectLevel(level.Oldest)
+		w.expectLevel(level.Previous)
 
 		due := time.Now().Add(10 * time.Second)
 		w.check(w.Admin().FinalizeAt(w.ctx, due, nil))
@@ -64,80 +62,6 @@ func TestFinalizingLater(t *testing.T) {
 			w.Errorf("the upgrade was finalized %v early", time.Until(due))
 		}
 	})
-}
-
-// writeAsOldCommand stores an epoch without the fields that a release does not know.
-func (w *world) writeAsOldCommand(release level.Level) {
-	_, err := config.NewStore(w.Bucket, ident.SeededRandom(uint64(time.Now().UnixNano()))).Update(w.ctx, func(draft *config.Config) (bool, error) {
-		if draft.FinalizeTo = 0; release == level.Oldest {
-			draft.FinalizeAt = 0
-			for i := range draft.Nodes {
-				draft.Nodes[i].Knows = 0
-			}
-		}
-		return true, nil
-	})
-	w.check(err)
-}
-
-// finalizesAfter schedules a finalizing, and reports whether that has happened in spite of something.
-func finalizesAfter(t *testing.T, tree level.Level, meanwhile func(*world)) (finalized bool) {
-	simulateAt(t, tree, 3, func(w *world) {
-		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(20*time.Second), nil))
-		time.Sleep(5 * time.Second)
-		meanwhile(w)
-		time.Sleep(20 * time.Second)
-		stored, err := admin.Config(w.ctx, w.Bucket)
-		w.check(err)
-		finalized = stored.Level == level.Current
-	})
-	return finalized
-}
-
-func TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree(t *testing.T) {
-	for _, release := range []level.Level{level.Oldest, level.Four} {
-		if !finalizesAfter(t, level.Oldest, func(w *world) { w.writeAsOldCommand(release) }) {
-			t.Errorf("a command of level %v has called the finalizing off", release)
-		}
-	}
-}
-
-func TestACommandOfThePreviousReleaseCallsOffNoFinalizing(t *testing.T) {
-	if !finalizesAfter(t, level.Four, func(w *world) { w.writeAsOldCommand(level.Four) }) {
-		t.Error("the command has called the finalizing off")
-	}
-}
-
-// The nodes have read the configuration without the schedule, and have yet to store it again.
-func TestAnUndoHoldsJustAfterAnOldCommand(t *testing.T) {
-	if finalizesAfter(t, level.Oldest, func(w *world) {
-		mended := time.Now().Add(5 * time.Second)
-		for _, name := range w.Names(simcluster.AllNodes) {
-			w.SetProxy(name, func(bodyBytes int) error {
-				if bodyBytes > 0 && time.Now().Before(mended) {
-					return bucket.ErrThrottled
-				}
-				return nil
-			})
-		}
-		w.writeAsOldCommand(level.Oldest)
-		time.Sleep(4 * time.Second)
-		w.check(w.Admin().FinalizeAt(w.ctx, time.Time{}, nil))
-	}) {
-		t.Error("the undo has had no effect")
-	}
-}
-
-func TestOldCommandsInARowCallOffNoFinalizing(t *testing.T) {
-	knownbug.Open(t, "O128", "called the finalizing off")
-	if !finalizesAfter(t, level.Oldest, func(w *world) {
-		w.CutBucket(simcluster.AllNodes) // so that no node sees the first epoch
-		w.writeAsOldCommand(level.Oldest)
-		w.writeAsOldCommand(level.Oldest)
-		w.HealBucket(simcluster.AllNodes)
-	}) {
-		t.Error("two commands have called the finalizing off")
-	}
 }
 
 // A node or a command of the previous release would store such a configuration again without its new fields.
@@ -152,14 +76,14 @@ func TestNoNodeGivesThePreviousReleaseAFinalizedConfiguration(t *testing.T) {
 }
 
 func oldCommandFetches(t *testing.T) (fetched bool) {
-	simulateAt(t, level.Oldest, 3, func(w *world) {
+	simulateAt(t, level.Previous, 3, func(w *world) {
 		var conns []*tls.Conn
 		for _, addr := range w.Addrs() {
 			raw, err := w.Net.Host("old").Dial(w.ctx, addr)
 			w.check(err)
 			defer raw.Close()
 			conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{w.Credential(creds.Admin).Certificate()}})
-			_, err = io.WriteString(conn, "shoal\x03\x00\x00\x00\x00")
+			_, err = io.WriteString(conn, "shoal\x05\x00\x00\x00\x00")
 			w.check(err)
 			greeting := w.read(conn, 10)
 			w.read(conn, int(binary.LittleEndian.Uint16(greeting[8:])))
@@ -181,7 +105,7 @@ func (w *world) read(from io.Reader, size int) []byte {
 	return b
 }
 
-// fetches asks for the configuration in the frames of version 3, and reports whether it is given.
+// fetches asks for the configuration in the frames of the previous version, and reports whether it is given.
 func (w *world) fetches(conn *tls.Conn) bool {
 	const request, reply, headerSize, sizeAt = 1, 2, 27, 11
 	message, _ := new(control.Known).MarshalMsg(nil)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -71,15 +70,5 @@ func TestSpotNodesDrainAndStopLikeOthers(t *testing.T) {
 		w.must(w.Scale(w.ctx, 5))
 		w.restore()
 		w.must(f.check(w.ctx, w.client("reader")))
-	})
-}
-
-func TestASpotNodeIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	inWorld(t, simcluster.Options{Seed: 1, Nodes: 3, FirstSpot: 3, Level: level.Oldest}, func(w world) {
-		w.Grow(4)
-		if _, err := w.Node("n3"); !errors.Is(err, level.ErrNotFinalized) {
-			w.Errorf("the spot node's start gave %v", err)
-		}
 	})
 }

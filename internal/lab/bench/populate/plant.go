@@ -16,7 +16,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -122,7 +121,7 @@ func (p *planter) apply(pos ident.Pos, create *fsop.Create) error {
 
 func (p *planter) checkpoint(ctx context.Context) error {
 	frozen := p.store.Freeze()
-	frozen.Note = watermark.At(p.base.Through, time.Now()).Note(p.life, level.Oldest)
+	frozen.Note = watermark.At(p.base.Through, time.Now()).Note(p.life)
 	manifest, obsolete, err := frozen.Write(ctx)
 	if err != nil {
 		return err
