@@ -191,6 +191,97 @@ func reexport(t *testing.T, dir string, device uint64) string {
 	return serveLoopback(t, root)
 }
 
+// emptyNode lists each folder below its root as it was when it was empty, as a cache of listings can.
+type emptyNode struct {
+	*fusefs.LoopbackNode
+	empty string
+}
+
+func (n *emptyNode) WrapChild(_ context.Context, child fusefs.InodeEmbedder) fusefs.InodeEmbedder {
+	return &emptyNode{child.(*fusefs.LoopbackNode), n.empty}
+}
+
+func (n *emptyNode) OpendirHandle(ctx context.Context, flags uint32) (fusefs.FileHandle, uint32, syscall.Errno) {
+	if n.IsRoot() {
+		return n.LoopbackNode.OpendirHandle(ctx, flags)
+	}
+	listing, errno := fusefs.NewLoopbackDirStream(n.empty)
+	return listing, 0, errno
+}
+
+func TestAnImportFindsANestingBehindAnOldListing(t *testing.T) {
+	own, start := withACLs(t, true)
+	reef := start().dir + "/reef"
+	must(t, errors.Join(os.MkdirAll(reef+"/in/new", 0o755), os.WriteFile(reef+"/frame", nil, 0o644)))
+	root := &fusefs.LoopbackRoot{Path: reef}
+	root.RootNode = &emptyNode{&fusefs.LoopbackNode{RootData: root}, t.TempDir()}
+	out, err := exec.Command(devtest.Binary(t), "import", serveLoopback(t, root), "/reef/in", "--trust-modes", "--dir", own.Dir()).CombinedOutput()
+	if !strings.Contains(string(out), "inside the other") {
+		t.Errorf("the import ends with %v: %s", err, out)
+	}
+}
+
+// laggingNode shows other times than a folder has, as an old cache of attributes can.
+type laggingNode struct{ *fusefs.LoopbackNode }
+
+func (laggingNode) WrapChild(_ context.Context, child fusefs.InodeEmbedder) fusefs.InodeEmbedder {
+	return &laggingNode{child.(*fusefs.LoopbackNode)}
+}
+
+func (n *laggingNode) Getattr(ctx context.Context, file fusefs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	errno := n.LoopbackNode.Getattr(ctx, file, out)
+	if out.IsDir() {
+		out.Mtime, out.Ctime = 500, 600
+	}
+	return errno
+}
+
+// ageFolders leaves no folder that has changed lately.
+func ageFolders(t *testing.T, top string) {
+	must(t, exec.Command("find", top, "-type", "d", "-exec", "touch", "-d", "@1000", "{}", "+").Run())
+}
+
+func TestATransferSparesItsSourceHoweverOldAGatewaysCachesAre(t *testing.T) {
+	own, start := withACLs(t, true)
+	whole := start().dir
+	files := []string{"/shows/reef/frame", "/shows/reef/reef/frame", "/solo/reef/frame"}
+	write := func(file string) {
+		must(t, errors.Join(os.MkdirAll(path.Dir(whole+file), 0o755), os.WriteFile(whole+file, []byte(file), 0o644)))
+	}
+	for _, file := range files {
+		write(file)
+	}
+	root := &fusefs.LoopbackRoot{Path: whole}
+	root.RootNode = &laggingNode{&fusefs.LoopbackNode{RootData: root}}
+	gateway, overlay := serveLoopback(t, root), t.TempDir()
+	must(t, unix.Mount("overlay", overlay, "overlay", 0, "xino=on,lowerdir="+t.TempDir()+":"+reexport(t, whole+"/solo/reef", 0)))
+	defer func() { must(t, unix.Unmount(overlay, 0)) }()
+	for _, args := range [][]string{
+		{"import", gateway + "/shows/reef", "/shows/reef/reef"},
+		{"import", gateway + "/shows/reef", "/shows"},
+		{"import", gateway + "/solo/reef", "/solo", "--delete", "--former-mount", "."},
+		{"import", overlay, "/solo", "--delete", "--former-mount", "."},
+		{"export", "/shows/reef", gateway + "/shows/reef/reef"},
+		{"export", "/shows/reef", gateway + "/shows"},
+		{"export", "/solo/reef", gateway + "/solo", "--delete"},
+	} {
+		if args[0] == "import" {
+			args = append(args, "--trust-modes")
+		}
+		ageFolders(t, whole)
+		out, err := exec.Command(devtest.Binary(t), append(args, "--dir", own.Dir())...).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "inside the other") {
+			t.Errorf("%v ends with %v: %s", args, err, out)
+		}
+		for _, file := range files {
+			if got, err := os.ReadFile(whole + file); string(got) != file {
+				t.Errorf("after %v, %s has %q: %v", args, file, got, err)
+				write(file)
+			}
+		}
+	}
+}
+
 func serveLoopback(t *testing.T, root *fusefs.LoopbackRoot) string {
 	gateway := t.TempDir()
 	server, err := fusefs.Mount(gateway, root.RootNode, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true}})

@@ -229,6 +229,9 @@ func (j *Job) empty(ctx context.Context, dir *node, only *Selection, late *latec
 	if err == nil {
 		err = j.checkNotSource(ctx, dir)
 	}
+	if err == nil {
+		err = j.checkMayDestroy(ctx, dir)
+	}
 	if isGone(err) { // Another share has deleted it.
 		return true
 	} else if err != nil {

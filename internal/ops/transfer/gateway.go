@@ -17,7 +17,7 @@ import (
 )
 
 // A gateway may show a folder of the cluster with other numbers, rights and change times, but a name that is made in the one
-// appears in the other. So two folders that look alike are told apart by a probe, which is an empty file in the target's.
+// appears in the other. So two folders are told apart by a probe, which is an empty file in the target's.
 
 // gateways has what a job has learnt about the local file systems that may be a gateway's.
 type gateways struct {
@@ -54,6 +54,8 @@ func (j *Job) gatewayOf(tree side, dir *node, other side) gatewayKind {
 	kind := noGateway
 	if isOn(tree, dir, unix.NFS_SUPER_MAGIC) {
 		kind = nfsGateway
+	} else if !j.exports() && isOn(tree, dir, unix.OVERLAYFS_SUPER_MAGIC) { // It may show a mount, but never writes to one.
+		kind = anyGateway
 	} else if isOn(tree, dir, mayShowCluster...) && !hasType(dir.device, "fuse.shoal", "fuseblk") {
 		if shows, known := showsCluster(tree, dir, other); shows || !known { // A gateway may pass on the mount's label.
 			kind = anyGateway
@@ -70,15 +72,30 @@ func hasType(device uint64, types ...string) bool {
 	})
 }
 
-// isSameThroughGateway reports whether a folder of the source is one of the target. Both are described, and root is the one of
-// them that is compared with many.
-func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bool {
-	kind, near, far := j.gatewayOf(j.bare.source, from, j.bare.target), from, to
-	if j.exports() {
-		kind, near, far = j.gatewayOf(j.bare.target, to, j.bare.source), to, from
+// gatewayBetween takes a described folder of each side.
+func (j *Job) gatewayBetween(from, to *node) gatewayKind {
+	if from.Snapshot != 0 || to.isPretended {
+		return noGateway
+	} else if j.exports() {
+		return j.gatewayOf(j.bare.target, to, j.bare.source)
 	}
-	if kind == noGateway || from.Snapshot != 0 || to.isPretended {
+	return j.gatewayOf(j.bare.source, from, j.bare.target)
+}
+
+// mustProbe reports whether the looks of two folders prove nothing. NFS checks its caches at each open, whereas others may show
+// times and listings of any age.
+func (j *Job) mustProbe(from, to *node) bool {
+	return !j.DryRun && j.gatewayBetween(from, to) == anyGateway
+}
+
+// isSameThroughGateway reports whether a folder of the source is one of the target, and probes only if they look alike. Both are
+// described, and root is the one of them that is compared with many.
+func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bool {
+	kind, near, far := j.gatewayBetween(from, to), from, to
+	if kind == noGateway {
 		return false
+	} else if j.exports() {
+		near, far = to, from
 	}
 	sameChange := near.Ctime == roundDown(far.Ctime, max(near.timeStep, 1))
 	if j.exports() && kind != nfsGateway && near.Ctime == near.Mtime { // SMB and sshfs show no other, and a copy has that too.
@@ -90,11 +107,16 @@ func (j *Job) isSameThroughGateway(ctx context.Context, from, to, root *node) bo
 	} else if j.DryRun {
 		return sameChange
 	}
-	verdict, _ := j.gateways.verdicts.LoadOrStore([2]fileID{from.id(), to.id()}, sync.OnceValue(func() bool {
-		same, err := j.probeDownwards(ctx, from, to)
-		return same || err != nil && sameChange
+	same, err := j.probeOnce(ctx, from, to)
+	return same || err != nil && sameChange
+}
+
+// probeOnce remembers the outcome for each pair of folders.
+func (j *Job) probeOnce(ctx context.Context, from, to *node) (same bool, _ error) {
+	verdict, _ := j.gateways.verdicts.LoadOrStore([2]fileID{from.id(), to.id()}, sync.OnceValues(func() (bool, error) {
+		return j.probeDownwards(ctx, from, to)
 	}))
-	return verdict.(func() bool)()
+	return verdict.(func() (bool, error))()
 }
 
 // haveLikeNames reports whether the cluster's folder has at least half of the local one's names. A gateway may hide or mangle some.
@@ -134,7 +156,7 @@ func (j *Job) probeDownwards(ctx context.Context, from, to *node) (same bool, er
 	pairs := [][2]*node{{from, to}}
 	for i := 0; i < len(pairs) && ctx.Err() == nil; i++ {
 		from, to = pairs[i][0], pairs[i][1]
-		if same, err = j.probe(ctx, from, to); err == nil {
+		if same, err = j.probe(ctx, to, func(name string) (bool, error) { return j.sourceHas(ctx, from, name) }); err == nil {
 			break
 		}
 		entries, _ := j.target.list(ctx, new(*to)) // The walk reports a failure, here and below.
@@ -149,36 +171,47 @@ func (j *Job) probeDownwards(ctx context.Context, from, to *node) (same bool, er
 	return same, err
 }
 
-// probe reports whether a name that is made in a folder of the target appears in one of the source.
-func (j *Job) probe(ctx context.Context, from, to *node) (same bool, err error) {
-	// A job that is ended must still take the name away.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
-	defer cancel()
+func (j *Job) sourceHas(ctx context.Context, dir *node, name string) (bool, error) {
+	found, err := j.bare.source.lookup(ctx, dir, name)
+	return found != nil, err
+}
+
+// probe makes a name in a folder of the target, for as long as seek looks for it in the source.
+func (j *Job) probe(ctx context.Context, to *node, seek func(name string) (bool, error)) (same bool, err error) {
 	f := &folder{to: to}
-	defer j.undoProbe(ctx, f)
+	defer regardless(ctx, func(ctx context.Context) { j.undoProbe(ctx, f) })
 	for range mostTries {
 		var made *node
-		if err := j.unlocking(ctx, f, func() (err error) {
-			made, err = j.target.makeEmpty(ctx, place{dir: to, name: newPartials(j.Share).next()})
-			return err
-		}); err != nil {
+		regardless(ctx, func(ctx context.Context) {
+			err = j.unlocking(ctx, f, func() (err error) {
+				made, err = j.target.makeEmpty(ctx, place{dir: to, name: newPartials(j.Share).next()})
+				return err
+			})
+		})
+		if err != nil {
 			return false, err
 		}
 		j.gateways.probed.Store(to.id(), nil)
 		f.changed.Store(true)
-		found, unknown := j.bare.source.lookup(ctx, from, made.name)
-		err = j.unlocking(ctx, f, func() error { return j.target.remove(ctx, made) })
-		if err != nil && !isGone(err) {
-			j.fail(ctx, made, fmt.Errorf("it cannot be deleted: %w", err))
-		}
-		if found != nil || !isGone(err) { // Otherwise another share has swept it away too early.
-			return found != nil, unknown
+		found, unknown := seek(made.name)
+		regardless(ctx, func(ctx context.Context) {
+			if err = j.unlocking(ctx, f, func() error { return j.target.remove(ctx, made) }); err != nil && !isGone(err) {
+				j.fail(ctx, made, fmt.Errorf("it cannot be deleted: %w", err))
+			}
+		})
+		if found || !isGone(err) { // Otherwise another share has swept it away too early.
+			return found, unknown
 		}
 	}
 	return false, err
 }
 
-const probeTimeout = time.Minute
+// regardless runs a step of a probe, since a job that is ended must still take the name away.
+func regardless(ctx context.Context, step func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	defer cancel()
+	step(ctx)
+}
 
 // undoProbe passes over a failure. If the folder is a copy, the walk gives it its attributes again.
 func (j *Job) undoProbe(ctx context.Context, f *folder) {

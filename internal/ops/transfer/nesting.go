@@ -48,14 +48,33 @@ func (j *Job) checkNesting(ctx context.Context) error {
 
 // findInSource returns the folder of the source that is the target's top or one of its mounts, or nil. The walk reports any that
 // cannot be listed.
-func (j *Job) findInSource(ctx context.Context, to *node) *node {
+func (j *Job) findInSource(ctx context.Context, to *node) (found *node) {
+	if slices.ContainsFunc(j.sourceRoots, func(from *node) bool { return j.mustProbe(from, to) }) {
+		_, err := j.probe(ctx, to, func(name string) (bool, error) {
+			found = j.searchSource(ctx, to, func(from *node) bool {
+				has, _ := j.sourceHas(ctx, from, name)
+				return has || j.isSameFolder(ctx, from, to)
+			})
+			return found != nil, nil
+		})
+		if err == nil { // Otherwise the folders' looks decide.
+			return found
+		}
+	}
+	return j.searchSource(ctx, to, func(from *node) bool {
+		return j.isSameFolder(ctx, from, to) || j.isSameThroughGateway(ctx, from, to, to)
+	})
+}
+
+// searchSource tries each selected folder of the source that may be a given root of the target.
+func (j *Job) searchSource(ctx context.Context, to *node, isIt func(from *node) bool) *node {
 	var found atomic.Pointer[node]
 	var tasks sync.WaitGroup
 	var search func(from *node, mayLead func(*node) bool)
 	search = func(from *node, mayLead func(*node) bool) {
 		if found.Load() != nil || !from.stated && j.source.describe(ctx, from) != nil {
 			return
-		} else if j.isSameFolder(ctx, from, to) || j.isSameThroughGateway(ctx, from, to, to) {
+		} else if isIt(from) {
 			found.Store(from)
 			return
 		} else if mayLead == nil {
@@ -83,6 +102,18 @@ func (j *Job) checkNotSource(ctx context.Context, to *node) error {
 	if slices.ContainsFunc(j.sourceRoots, isSame) ||
 		len(j.targetMounts) > 0 && slices.Contains(j.targetMounts, to.path()) && j.findInSource(ctx, to) != nil {
 		return errInsideItself
+	}
+	return nil
+}
+
+// checkMayDestroy follows checkNotSource, before anything in the folder is deleted or replaced. That is rare enough for a probe.
+func (j *Job) checkMayDestroy(ctx context.Context, to *node) error {
+	for _, from := range j.sourceRoots {
+		if j.mustProbe(from, to) {
+			if same, _ := j.probeOnce(ctx, from, to); same { // Little can be destroyed where no name can be made.
+				return errInsideItself
+			}
+		}
 	}
 	return nil
 }

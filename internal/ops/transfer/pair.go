@@ -72,7 +72,23 @@ func (j *Job) pair(ctx context.Context, f *folder) ([]*entry, error) {
 		}
 	})
 	f.doubtful = f.doubtful || slices.ContainsFunc(entries, func(e *entry) bool { return errors.As(e.err, new(readError)) })
-	return slices.DeleteFunc(entries, unconcerned), nil
+	entries = slices.DeleteFunc(entries, unconcerned)
+	if f.parent != nil && slices.ContainsFunc(entries, j.mayDestroyCopy) { // checkNesting has probed the top.
+		if err := j.checkMayDestroy(ctx, f.to); err != nil {
+			f.entered = false
+			return nil, err
+		} else if j.wasProbed(f.to) {
+			f.changed.Store(true)
+		}
+	}
+	return entries, nil
+}
+
+func (j *Job) mayDestroyCopy(e *entry) bool {
+	if e.err != nil || e.old == nil || e.from == nil {
+		return e.old != nil && j.Delete
+	}
+	return (!e.from.IsDir() || !e.old.IsDir()) && !e.old.looksLike(e.from)
 }
 
 // readSource lists and describes a folder of the source. It reports a listing that fails, and goes on with what that has got.
