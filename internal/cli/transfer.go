@@ -50,6 +50,9 @@ If the tree does not allow ACLs, modes are narrowed so that nobody gains a right
 	// This lets a tree be read through NFS 4 or SMB. It is off, since a copy may then let in somebody whom a hidden ACL kept out.
 	// Turn it on if the modes say everything. See "The switches" in journal/import.md.
 	cmd.Flags().BoolVar(&c.job.TrustModes, "trust-modes", false, "accept a source that does not show POSIX ACLs, such as NFS 4, and go by its modes alone")
+	// This lets a repeat follow the removal of whole folders. It is off, since a missing mount looks just the same.
+	// Turn it on once the folders that a run has reported are known to be gone. See journal/bugs/I35-a-missing-mount-empties-its-copy.md.
+	cmd.Flags().BoolVar(&c.job.DeleteFolders, "delete-folders", false, "with --delete: also remove what a missing mount would explain, such as whole folders and most of a folder's entries")
 	cmd.Flags().StringArrayVar(&c.job.FormerMounts, "former-mount", nil, "accept that no mount is missing at this local `subfolder` of FOLDER, given from there; may be repeated")
 	return cmd
 }
@@ -109,6 +112,9 @@ func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
 		if c.job.Share = number - 1; number < 1 || number > c.job.Shares {
 			return fmt.Errorf("--share %q is no part: for eight machines, give them 1/8 to 8/8", c.share)
 		}
+	}
+	if c.job.DeleteFolders && !c.job.Delete {
+		return errors.New("--delete-folders only widens --delete, so give both")
 	}
 	if err := transfer.CheckPatterns(c.job.Exclude); err != nil {
 		return err

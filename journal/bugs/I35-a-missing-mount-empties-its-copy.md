@@ -35,7 +35,23 @@ Letting any shared name or like file pass for the volume was rejected, since a j
 A fourth tester, a model, showed three faults in that, which are mended too. Following `/etc/fstab`'s links hung on a dead mount elsewhere, so it now enters none but the source's own. Any `--exclude` kept a former mount's mark, where now only one that hides a name does.
 And one import from a bound bare folder could still replace the mark. So another root is now compared in full, and a source that is bound from a new folder each night needs `--former-mount .` with `--delete`.
 
-The fifth is a mount above the source, whose folder a job has made again. Marking every top would refuse each pass from a new snapshot whose inodes have other numbers, so it stays. A clone of the copy has no marks either.
+The fifth is a mount above the source, whose folder a job has made again. Marking every top would refuse each pass from a new snapshot whose inodes have other numbers, so it stayed until the last fix.
 
-**What no fix can reach.** Mounting and unmounting change nothing in a folder. So take a volume that no import has seen and no table lists, whose bare folder is gone or newer than the copy.
-Both trees are then exactly as after `mv show ../elsewhere; mkdir show`, which must be copied. Refusing that too would fail every pass over a tree whose caches are cleared in that way. `TestAMissingMountThatNoImportHasSeenKeepsItsCopy` stays marked for this.
+**The last fix.** Mounting and unmounting change nothing in a folder. So take a volume that no import has seen and no table lists, whose bare folder is gone or newer than the copy.
+Both trees are then exactly as after `mv show ../elsewhere; mkdir show`. That was long taken to prove that no fix exists. It proves only that the import cannot decide, so it now asks.
+
+| What an import keeps and reports without `--delete-folders` | What that covers |
+| --- | --- |
+| A whole folder that the source lacks | A mount point that has gone with its mount |
+| A folder that would lose most of its entries | Files that were moved to a new volume, which then covered their folder |
+| A folder that would lose any entry, unless its copy is marked as made from this very folder | Loose files that strays outnumber, a mount above the source, and a clone of the copy |
+
+The first two alone were tried first, and missed the cases of the third row. That mark is a hash of the folder's inode number and birth time, since ext4 gives the number of a removed folder to the next.
+A copy gets it when it is made, when its own share finds nothing lacking in it, or with the flag. So no run with a list, a pattern or another share can make a bare folder pass for the volume.
+Its first test also showed that the plain mark had only ever reached folders whose entries did not change, since it was sent as true of one version of the contents.
+A snapshot before each deletion was passed over, since the loss would stay silent until the snapshot expired.
+
+**Its cost.** Most moves of a living tree now need the flag for their last pass. A copy of 0.5.0 takes two more changes for each folder, once. So does each pass from a file system that numbers its folders anew.
+A few files that have left the very folder which was copied are still deleted from the copy. That is the option's purpose, and `rsync --delete` does so in every case above.
+
+**Its tests** are the first four of `unmounted_test.go`. Three were seen to fail without the fix, and the fourth shows that ordinary removals need no flag. The other tests and the seeds give the flag, so that they still try the earlier guards.

@@ -35,9 +35,9 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 	}
 	project := startMountWith(t, own, openTempDir(t), credential).dir
 	for _, args := range [][]string{
-		{"import", whole + "/shows/reef", "/shows"},
-		{"import", local + "/link", "/shows"},
-		{"import", project, "/shows"},
+		{"import", whole + "/shows/reef", "/shows", "--delete-folders"},
+		{"import", local + "/link", "/shows", "--delete-folders"},
+		{"import", project, "/shows", "--delete-folders"},
 		{"export", "/", whole + "/shows", "--credential", credential},
 		{"export", "/shows", project, "--dry-run"},
 	} {
@@ -60,7 +60,7 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 		{"", []string{"import", reef, "/shows/reef/in/in"}},
 		{"", []string{"export", "/shows/reef", project + "/in/in"}},
 		{"", []string{"export", "/shows/reef", reef}},
-		{"", []string{"import", whole + "/shows", "/in", "--credential", credential, "--delete"}},
+		{"", []string{"import", whole + "/shows", "/in", "--credential", credential, "--delete", "--delete-folders"}},
 		{"/in/in", []string{"export", "/shows/reef", around}},
 		{"/in/in", []string{"export", "/shows/reef/in/in", around, "--delete"}},
 		{"/in", []string{"import", around, "/shows/reef/in/in"}},
@@ -90,7 +90,7 @@ func TestATransferThroughAMountNeverDeletesItsOwnSource(t *testing.T) {
 	must(t, errors.Join(os.WriteFile(elsewhere+"/plate", nil, 0o644), os.MkdirAll(whole+"/r/sub", 0o755), os.Mkdir(whole+"/r/disk", 0o755),
 		os.Symlink("sub/next", whole+"/r/link"), os.Symlink("../disk", whole+"/r/sub/next"), syscall.Mount(elsewhere, whole+"/r/disk", "", syscall.MS_BIND, "")))
 	defer syscall.Unmount(whole+"/r/disk", syscall.MNT_DETACH) //nolint:errcheck // A failed test has lost it.
-	for _, args := range [][]string{{"import", reef, "/shows/reef/new/er"}, {"export", "/shows/reef", reef + "/new/er"}, {"import", whole + "/r/link", "/r", "--delete"}} {
+	for _, args := range [][]string{{"import", reef, "/shows/reef/new/er"}, {"export", "/shows/reef", reef + "/new/er"}, {"import", whole + "/r/link", "/r", "--delete", "--delete-folders"}} {
 		out, err := shoal(args...)
 		_, left := os.Stat(reef + "/new")
 		if _, lost := os.Stat(whole + "/r/link/plate"); err == nil || left == nil || lost != nil {
@@ -259,8 +259,8 @@ func TestATransferSparesItsSourceHoweverOldAGatewaysCachesAre(t *testing.T) {
 	for _, args := range [][]string{
 		{"import", gateway + "/shows/reef", "/shows/reef/reef"},
 		{"import", gateway + "/shows/reef", "/shows"},
-		{"import", gateway + "/solo/reef", "/solo", "--delete", "--former-mount", "."},
-		{"import", overlay, "/solo", "--delete", "--former-mount", "."},
+		{"import", gateway + "/solo/reef", "/solo", "--delete", "--delete-folders", "--former-mount", "."},
+		{"import", overlay, "/solo", "--delete", "--delete-folders", "--former-mount", "."},
 		{"export", "/shows/reef", gateway + "/shows/reef/reef"},
 		{"export", "/shows/reef", gateway + "/shows"},
 		{"export", "/solo/reef", gateway + "/solo", "--delete"},

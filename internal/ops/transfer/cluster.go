@@ -328,7 +328,9 @@ func (c *cluster) restate(ctx context.Context, have, want *node) error {
 	if have.Mode != want.Mode || !have.hasOwnersOf(want) || !have.hasXattrsOf(want) {
 		set = settingAll(want)
 	}
-	set.Ino, set.Atime, set.Compared = have.Ino, &want.Atime, have.DataVersion
+	if set.Ino, set.Atime = have.Ino, &want.Atime; !have.IsDir() { // A folder's mark holds whatever has been put in it.
+		set.Compared = have.DataVersion
+	}
 	_, err := c.client.SetAttr(ctx, c.user, set)
 	if err == nil && set.Original != 0 {
 		have.Original = set.Original

@@ -45,6 +45,8 @@ const (
 type Options struct {
 	// Delete removes from the target what the source lacks.
 	Delete bool
+	// DeleteFolders lets an import also delete what a missing mount would have it delete (unproven.go).
+	DeleteFolders bool
 	// Verify compares the bytes of every file, also of those that the job has just copied.
 	Verify bool
 	// DryRun only reports.

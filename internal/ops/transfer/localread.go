@@ -149,12 +149,15 @@ func (*local) mayFoldNames() bool { return true }
 // stat has a network mount ask its server. What it has kept may be a minute old.
 func (n *node) stat(dir int, name string) error {
 	var s unix.Statx_t
-	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &s); err != nil {
+	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s); err != nil {
 		return err
 	}
 	n.device, n.stated, n.Attr = unix.Mkdev(s.Dev_major, s.Dev_minor), true, fsop.Attr{
 		Ino: ident.Ino(s.Ino), Mode: uint32(s.Mode), Nlink: s.Nlink, UID: s.Uid, GID: s.Gid,
 		Atime: timeOf(s.Atime), Mtime: timeOf(s.Mtime), Ctime: timeOf(s.Ctime),
+	}
+	if s.Mask&unix.STATX_BTIME != 0 {
+		n.born = timeOf(s.Btime)
 	}
 	n.isMountRoot = s.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 	// No program chooses a change time, so a round one shows the file system's step.

@@ -153,6 +153,7 @@ func (j *Job) addCopies(ctx context.Context, f *folder, entries []*entry, mine b
 			e.old = old
 		} else if j.excluded.match(old.name) {
 			j.untended.add(old)
+			f.hidesCopies = true
 		} else if f.only.isWhole() {
 			entries = append(entries, &entry{folder: f, name: old.name, old: old})
 		}

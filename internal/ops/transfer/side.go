@@ -73,6 +73,8 @@ type node struct {
 	timeStep fsop.Time
 	// unsettled is set by open if the file's bytes may yet change without moving its change time.
 	unsettled bool
+	// born is when a local inode was made, or zero if its file system does not say.
+	born fsop.Time
 	// isMountRoot is set for a local folder that is described, if a mount begins there.
 	isMountRoot bool
 	// isPretended is set for what only a dry run has made. A real folder may have the number zero too, as some FUSE roots do.

@@ -158,6 +158,7 @@ type outcome struct {
 
 func newOutcome(options transfer.Options) *outcome {
 	var mu sync.Mutex
+	options.DeleteFolders = true // The other guards must hold without that refusal.
 	o := &outcome{Job: &transfer.Job{Options: options}, failed: map[string]error{}}
 	o.Changed = func(did transfer.Action, path string) {
 		mu.Lock()

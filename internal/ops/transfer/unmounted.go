@@ -20,6 +20,7 @@ import (
 // A folder whose mount is missing looks like one that has lost its files, so an import gives each folder's copy a fingerprint that
 // says what it was made from. That of a mount is odd, and has the number of its root. Another tool's copy has none.
 const (
+	// plainMark is for a copy of some folder that is no mount. originMark says of which.
 	plainMark = 2
 	// strangerMark is for a copy that had no fingerprint, and whose entries seemed to come from another folder.
 	strangerMark = 4
@@ -122,12 +123,16 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 		j.markFolder(ctx, f, mountMark(f.from))
 		return nil
 	case j.isFormerMount(f.to):
-		j.markFolder(ctx, f, plainMark)
+		j.markFolder(ctx, f, originMark(f.from))
 		return nil
 	case sameRoot && !j.lacksAllNames(ctx, f): // It is the volume, which another machine or a snapshot need not show as a mount.
 		return nil
 	case why == "" && had != strangerMark && (had != 0 || !j.isStranger(ctx, f)):
-		f.from.mark = plainMark // It goes with the folder's attributes, and so costs no change.
+		if f.made { // A mark goes with the folder's attributes, and so costs no change.
+			f.from.mark = originMark(f.from)
+		} else if had == 0 && f.counts {
+			f.from.mark = plainMark
+		}
 		return nil
 	case why == "" && !j.Delete:
 		j.markFolder(ctx, f, strangerMark)
@@ -147,7 +152,7 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	case j.isMount(f):
 		j.markFolder(ctx, f, mountMark(f.from))
 	default:
-		j.markFolder(ctx, f, plainMark)
+		j.markFolder(ctx, f, originMark(f.from))
 	}
 	return nil
 }

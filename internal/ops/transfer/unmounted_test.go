@@ -10,20 +10,97 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 var deleting = transfer.Options{Delete: true}
 
-// Mounting leaves no trace, so this is an ordinary removal to any import.
+// Mounting leaves no trace, so each of these is an ordinary removal to any import.
 func TestAMissingMountThatNoImportHasSeenKeepsItsCopy(t *testing.T) {
-	knownbug.Open(t, "I35", "the volume's copy is gone")
+	for change, reported := range map[string]string{
+		"true":                               "show",
+		"mkdir show":                         "show",
+		"ln -s elsewhere show":               "show",
+		"mkdir show; touch show/a":           "show",
+		"mkdir -p show/shot; touch show/log": "show",
+		"mkdir show; touch show/a show/b":    "show",
+		"mkdir -p show/shot; touch show/a show/shot/frame":        "show",
+		"mv ../volume show; mkdir ../volume; mv show/* ../volume": "show",
+		"mv ../volume show; mv show/shot ../volume":               "show/shot",
+	} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("mkdir -p show/shot; touch other junk more show/a show/b show/shot/frame")
+			s.in(plain)
+			s.sh("rm junk; mv show ../volume; " + change)
+			o := s.inUnconfirmed(deleting, "old", "/show")
+			if o.failed[reported] == nil {
+				s.Errorf("after %q the failures are %v", change, o.failed)
+			}
+			for _, path := range []string{"show/a", "show/b", "show/shot/frame"} {
+				s.stat(path)
+			}
+			if _, err := s.worker.Lstat("show/junk"); err == nil {
+				s.Errorf("after %q a removed file has kept its copy: %v", change, o.failed)
+			}
+			s.in(deleting)
+			s.wantSame()
+		})
+	}
+}
+
+// inUnconfirmed imports without DeleteFolders.
+func (s studio) inUnconfirmed(options transfer.Options, folder, at string) *outcome {
+	o := newOutcome(options)
+	o.DeleteFolders = false
+	s.must(o.Import(s.ctx, s.mover, s.user, s.local(folder), at))
+	return o
+}
+
+func TestAFolderThatIsMadeAgainNeverPassesForTheOneThatWasCopied(t *testing.T) {
 	withStudio(t, withACLs, func(s studio) {
-		s.sh("mkdir show; touch show/frame")
+		s.sh("touch a b frame")
 		s.in(plain)
-		s.sh("mv show ../volume; mkdir show")
-		s.whileVolumeIsMounted(func() {})
-		s.wantVolumeKept()
+		s.sh("cd ..; cp -a old volume; rm -r old; mkdir old; touch old/a old/b") // So it is if a mount above the source is missing.
+		for _, options := range []transfer.Options{plain, {Delete: true, Exclude: []string{"frame"}}, {Share: 0, Shares: 2}, {Share: 1, Shares: 2}, s.listing("a"), s.listing("frame")} {
+			s.inUnconfirmed(options, "old", "/show")
+			if o := s.inUnconfirmed(deleting, "old", "/show"); o.failed["."] == nil {
+				s.Errorf("after a run with %+v the failures are %v", options, o.failed)
+			}
+			s.stat("frame")
+		}
+	})
+}
+
+func TestAnImportDeletesFromAnUnmarkedCopyOnlyOnceItHasMatchedItsOriginal(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.must(s.worker.Mkdir("show", 0o755)) // A clone has no marks either.
+		for _, name := range []string{"a", "b", "frame"} {
+			s.must(s.worker.WriteFile("show/"+name, nil, 0o644))
+		}
+		s.sh("touch a b")
+		s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, []string{"."})
+		s.stat("frame")
+		s.sh("touch frame")
+		s.wantFailures(s.inUnconfirmed(plain, "old", "/show"), nil, nil)
+		s.sh("rm frame")
+		s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, nil)
+		s.wantSame()
+	})
+}
+
+func TestOrdinaryRemovalsNeedNoConfirmation(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("for d in . s1 s2 s3 s4 s4/in; do mkdir -p $d/empty; touch $d/a $d/b $d/c $d/junk; done")
+		for _, change := range []string{"true", "find -name junk -delete; find -name empty -delete"} {
+			s.sh(change)
+			for share := range 3 {
+				s.wantFailures(s.inUnconfirmed(transfer.Options{Delete: true, Share: share, Shares: 3}, "old", "/show"), nil, nil)
+			}
+			s.wantSame()
+		}
+		s.sh("rm -r s4 s1/a")
+		s.wantFailures(s.inUnconfirmed(s.listing("s4/a"), "old", "/show"), nil, []string{"s4"})
+		s.wantFailures(s.inUnconfirmed(s.listing("s4", "s1/a"), "old", "/show"), nil, nil)
+		s.wantSame()
 	})
 }
 

@@ -28,6 +28,8 @@ type folder struct {
 	// doubtful is set, before anything in it is copied, if this folder or one above could not be wholly listed.
 	doubtful      bool
 	made, entered bool
+	// hidesCopies is set if the copy has an excluded name.
+	hidesCopies bool
 	// differed is set if the copy's rights have been changed ahead of its entries.
 	differed bool
 	// crew is the group of the nearest set-group-id folder of the target, from this one up, or nil.
@@ -117,6 +119,7 @@ func (j *Job) visit(ctx context.Context, f *folder) {
 		}
 	}
 	j.noteUnknown(ctx, f.from, f.to, f.only, unknown)
+	present, absent = j.spareUnproven(ctx, f, present, absent)
 	j.copyEntries(ctx, f, j.doom(f, present, absent))
 }
 
