@@ -59,6 +59,8 @@ So the test asks for more than its bucket can do. With the show audited beside t
 Seed 801848 did not settle within two minutes, in 3 of 4 runs. Four separate faults had struck one node, so it was kept out for 160 s, as [the reference](../docs/reference/operations.md) says. The cluster was healthy and balanced meanwhile.
 So the test is wrong. With a wait for the rest of that time, the seed passed 3 runs of 3. But the reviewer saw that false strikes would then excuse themselves, so that was undone too. A right test must count the faults that each node has had.
 
-Seed 803012 did not settle either. A spot node was drained while it was cut off, and then kept running and waited for an `--undo`. The simulated operator ends such a node only if it has never joined, by reading. The cluster was healthy. It was seen once, and nothing was changed.
+Seed 803012 did not settle either. A spot node was drained while it was cut off, and then kept running and waited for an `--undo`. The simulated operator ends such a node only if it has never joined, by reading. The cluster was healthy.
+Simulated freezes had made the cluster forget the node before its drain, and such a node [waits by design](bugs/O121-a-forgotten-node-ignores-sigterm.md). The operator now ends a barred node that is listed as booting. The seed failed in 4 of 23 runs before that, and in none of 18 after.
+A second reader, a model, found the test as strict: a node leaves that list when it joins and when its drain ends, so a drained node that fails to exit still fails the seed.
 
 Those three were the failures among 4,350 seeds from 800,000 on, which ran on cae02733, 381c5384 and 6e7577e2. On the last, 2,000 seeds of jobs, 2,000 of quotas, 520 disasters and 5,000 transfers passed.

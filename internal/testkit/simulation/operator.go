@@ -242,6 +242,9 @@ func (o *operator) operate(ctx context.Context) {
 			o.attend(name, outcome, wanted || n != nil)
 		case !wanted && n == nil && slices.Contains(c.Barred, name) && o.Joined(name) == nil: // it was started as its drain ended, and waits to be asked back
 			o.Kill(simcluster.Target(name))
+		case !wanted && n == nil && slices.Contains(c.Barred, name) && slices.Contains(c.Booting, name): // It was forgotten before its drain, and so waits too.
+			o.log.Info("== the operator ends a forgotten node", "node", name)
+			o.Kill(simcluster.Target(name))
 		}
 		if n != nil {
 			// A drained name may not join with a new volume, so nothing else shows that its old one is gone.
