@@ -31,8 +31,6 @@ var (
 
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof = Gate{4, "proof files in journal folders"}
-	// PayloadsAhead is the passing on of a large write in pieces, before its record.
-	PayloadsAhead = Gate{4, "forwarding writes in pieces"}
 	// SeveralRoutes is the sending of records to one replica over several connections.
 	SeveralRoutes = Gate{4, "several connections to a replica"}
 

@@ -109,7 +109,7 @@ func (c *serverConn) handleRequest(h header) (err error) {
 	if call == nil {
 		return c.discardBody(h)
 	}
-	if call.request, err = c.readRequest(h, call.service); err != nil {
+	if call.request, err = c.readBody(h, call.service.borrows); err != nil {
 		c.mu.Lock()
 		call.end()
 		c.mu.Unlock()

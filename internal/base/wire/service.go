@@ -31,8 +31,7 @@ type service struct {
 	request  reflect.Type
 	widest   int64 // of the structs that a request may hold
 	run      func(context.Context, creds.Identity, incoming, answering)
-	watch    func(message, payload []byte) Arrival // may be nil
-	observe  Observer                              // may be nil
+	observe  Observer // may be nil
 	held     [classes]atomic.Int64
 }
 

@@ -1,12 +1,12 @@
 package journal
 
 import (
-	"bytes"
 	"context"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -111,36 +111,23 @@ func TestARecordThatOvertakesOnAnotherConnectionIsNotSentAgain(t *testing.T) {
 	})
 }
 
-func TestAPayloadThatWasSentAheadIsStoredWholeWhateverBecomesOfItsPieces(t *testing.T) {
+func TestABatchOfTheLastReleaseThatLacksAPayloadIsRefused(t *testing.T) {
 	t.Parallel()
 	setup{nodes: replicas}.run(t, func(w *world) {
-		l := w.takeover("r0", replicas)
-		for _, mishap := range []string{"none", "reset", "cut short", "other payload"} {
-			time.Sleep(2 * aheadFor)
-			payload := payloadOf([]byte(mishap), 512<<10)
-			arriving := l.SendAhead(payload)
-			for end := 128 << 10; end < len(payload) || end == len(payload) && mishap != "cut short"; end += 128 << 10 {
-				arriving.Reached(end)
-				if time.Sleep(10 * time.Microsecond); mishap == "reset" && end == 256<<10 {
-					w.net.Reset("r0", "r1")
-				}
-				time.Sleep(20 * time.Millisecond)
-			}
-			switch arriving.End(); mishap {
-			case "none":
-				w.net.SetMTU("r0", 0, 64<<10) // The payload cannot be sent again.
-			case "other payload":
-				payload = payloadOf([]byte("another"), len(payload))
-			}
-			pos := l.Append([]byte(mishap), payload)
-			w.check(l.Wait(w.within(time.Second), pos))
-			time.Sleep(time.Second)
-			for name, n := range w.nodes {
-				if got, err := n.volume.Read(volume.StreamID(l.id), pos, volume.Whole); err != nil || !bytes.Equal(got.Payload, payload) {
-					t.Errorf("with the mishap %q, %s has %d bytes that differ: %v", mishap, name, len(got.Payload), err)
-				}
-			}
-			w.net.SetMTU("r0", 0, 0)
+		l, replica := w.takeover("r0", replicas), w.nodes["r1"].volume
+		time.Sleep(time.Second)
+		envelope, addr, err := l.service.address(replica.ID())
+		w.check(err)
+		pos := l.Last() + 1
+		batch := &offerBatch{
+			Envelope: envelope, Serial: 1, Offers: []offer{{Segment: l.id, From: l.from, First: pos, Count: 1}},
+			Sizes: []uint32{1, 0}, Ahead: &leftOut{Number: 1, Bytes: 512 << 10},
+		}
+		if _, _, err := appendOver(firstHeavy).Call(w.within(time.Second), l.service.options.Peers, addr, batch, []byte("x")); !wire.Is(err, wire.Busy) {
+			t.Errorf("the batch got %v", err)
+		}
+		if queued, _ := replica.State(volume.StreamID(l.id)); queued.Last >= pos {
+			t.Error("the replica has stored a record without its payload")
 		}
 	})
 }

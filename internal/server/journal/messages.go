@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch leftOut piece answer answerBatch room sealRequest sealAnswer segmentList fetchRequest fetchAnswer
+//msgp:vartuple Tail mark envelope progress offer renewal silences dueReport offerBatch leftOut answer answerBatch room sealRequest sealAnswer segmentList fetchRequest fetchAnswer
 //msgp:replace consent with:uint8
 //msgp:limit arrays:65536
 
@@ -117,21 +117,15 @@ type offerBatch struct {
 	Sizes         []uint32
 	// Waiting, in a heartbeat, counts the owner's large changes that wait for room on the volume.
 	Waiting int64
-	// Ahead, if set, stands for the payload of one record.
+	// Ahead is set only by release 0.5.0, in a batch that lacks the payload of one record. Such a batch must be refused,
+	// and its owner then sends it again in full.
 	Ahead *leftOut
 }
 
-// leftOut names a payload that has been sent ahead of its record, which is counted from the batch's first.
+// leftOut names the payload that a batch lacks.
 type leftOut struct {
 	Number        uint64
 	Record, Bytes int
-}
-
-// piece carries a part of such a payload.
-type piece struct {
-	Envelope envelope
-	Number   uint64
-	Offset   int
 }
 
 type verdict uint8

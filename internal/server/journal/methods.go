@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
+// Release 0.5.0 also calls method 530, and ignores its refusal. No other method may take that number while 0.5.0 is a peer.
 var (
 	appendMethod    = wire.Method[offerBatch, answerBatch]{ID: 500, Name: "journal.Append", Lane: wire.Bulk, Role: creds.Node, Borrows: true, Inline: true}
 	heartbeatMethod = wire.Method[offerBatch, answerBatch]{ID: 501, Name: "journal.Heartbeat", Lane: wire.Control, Role: creds.Node, Inline: true}

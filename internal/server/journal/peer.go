@@ -57,9 +57,8 @@ type peer struct {
 	beats       atomic.Uint64
 	// shunnedUntil puts the volume last among the sources of a fetch, after another has answered sooner.
 	shunnedUntil atomic.Int64
-	due          atomic.Int64              // the clock.Instant by which the volume should be empty, or zero
-	lastPaced    [lanes]charge             // guarded by admission.mu
-	ahead        atomic.Pointer[sentAhead] // or nil
+	due          atomic.Int64  // the clock.Instant by which the volume should be empty, or zero
+	lastPaced    [lanes]charge // guarded by admission.mu
 	// smallSinceFull is the bytes of small changes admitted since the volume filled. admission.mu guards it.
 	smallSinceFull int64
 	largeShare     largeShare
@@ -172,9 +171,6 @@ func (p *peer) start(b *batch) {
 func (p *peer) call(b *batch) error {
 	if err := p.address(b); err != nil {
 		return err
-	}
-	if ahead := p.leaveOutAhead(b); ahead != nil {
-		defer p.ahead.CompareAndSwap(ahead, nil) // The next payload's pieces must follow this batch.
 	}
 	var parts [][]byte
 	b.Sizes, parts = joinRecords(b.records)

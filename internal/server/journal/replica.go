@@ -51,7 +51,6 @@ func (r *replica) stream() volume.StreamID { return volume.StreamID(r.id) }
 // sender is an owner that appends to this volume.
 type sender struct {
 	advanced  chan struct{} // if anyone waits: closed when a batch is taken
-	assembly  *assembly     // or nil
 	lastWrite clock.Instant // or heartbeat that told of waiting changes
 	waiting   int64         // as in its last heartbeat
 	weight    float64       // as in room, or zero if it has not written lately
@@ -112,12 +111,8 @@ func (s *Service) handleAppend(ctx context.Context, _ creds.Identity, batch *off
 		return
 	}
 	if batch.Ahead != nil {
-		lent, err := s.putBackAhead(batch, records)
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		defer s.volume.SyncThen(func(error) { assemblies.Put(lent) })
+		reply(nil, wire.Errorf(wire.Busy, "this replica takes a payload only with its record"))
+		return
 	}
 	if batch.After != 0 {
 		s.awaitEarlier(ctx, batch)

@@ -82,9 +82,6 @@ func (f *follower) route() int {
 	if l.tail.bytesAfter(f.sent.Pos) <= lightOffer || p.local() || !level.SeveralRoutes.Open(l.service.view.Load().Level) {
 		return lightRoute
 	}
-	if last, _ := l.tail.at(l.tail.last()); p.ahead.Load().isFor(last) {
-		return firstHeavy
-	}
 	return p.heavyRoute()
 }
 

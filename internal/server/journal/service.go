@@ -120,7 +120,6 @@ func New(o Options) (*Service, error) {
 	s.view.Store(&view{Config: &config.Config{}, replaced: make(chan struct{})})
 	appendMethod.HandleLater(o.Server, s.handleAppend)
 	heartbeatMethod.Handle(o.Server, s.handleHeartbeat)
-	pieceMethod.Handle(o.Server, s.handlePiece)
 	sealMethod.Handle(o.Server, s.handleSeal)
 	forsakenMethod.Handle(o.Server, s.handleForsaken)
 	fetchMethod.Handle(o.Server, s.handleFetch)

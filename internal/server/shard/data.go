@@ -65,16 +65,6 @@ func (o *owner) read(ctx context.Context, req *fsop.ReadRequest) (*fsop.ReadRepl
 	return reply, [][]byte{data}, err
 }
 
-// sendAhead has a large write passed on to its shard's replicas as it arrives.
-func (h *Host) sendAhead(c *fsop.Change, payload []byte) wire.Arrival {
-	if id := c.Subject().Shard(); int(id) < len(h.serving) {
-		if o := h.serving[id].Load(); o != nil && !o.life.hasStopped() {
-			return o.log.SendAhead(payload)
-		}
-	}
-	return nil
-}
-
 // locate tells a cache node where a clean chunk is in its pack. For a dirty one it names the replica in the node's zone, or
 // sends the bytes. It fails with wire.Stale if the name is outdated.
 func (o *owner) locate(ctx context.Context, req *fsop.LocateRequest) (*fsop.LocateReply, [][]byte, error) {

@@ -68,6 +68,4 @@ func (h *Host) serveClients() {
 	fsop.ApplyWriteAtEnd.HandleLater(h.Server, h.write)
 	fsop.Put.HandleLater(h.Server, h.change)
 	fsop.WriteBack.HandleLater(h.Server, h.write)
-	fsop.ApplyWrite.WatchArrivals(h.Server, h.sendAhead)
-	fsop.ApplyWriteAtEnd.WatchArrivals(h.Server, h.sendAhead)
 }

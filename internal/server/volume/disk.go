@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -132,7 +131,6 @@ type realFile struct{ *os.File }
 
 const (
 	maxWriteParts = 1024 // IOV_MAX
-	strideBytes   = 256 << 10
 	zeroPiece     = 256 << 10
 	// zeroWrite sets the size of the folios in the page cache. Ext4 goes through the whole of a folio at each later write and sync.
 	zeroWrite = 32 << 10
@@ -140,11 +138,7 @@ const (
 
 func (f realFile) Write(offset int64, parts ...[]byte) error {
 	for len(parts) > 0 {
-		stride, more := nextStride(offset, parts)
-		n, err := unix.Pwritev(int(f.Fd()), stride, offset)
-		if err == nil && more {
-			_ = unix.SyncFileRange(int(f.Fd()), offset, int64(n), unix.SYNC_FILE_RANGE_WRITE) // It only starts what the sync completes and judges.
-		}
+		n, err := unix.Pwritev(int(f.Fd()), parts[:min(len(parts), maxWriteParts)], offset)
 		if err != nil {
 			return &os.PathError{Op: "write", Path: f.Name(), Err: err}
 		}
@@ -161,25 +155,6 @@ func (f realFile) Write(offset int64, parts ...[]byte) error {
 		return &os.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil
-}
-
-// nextStride returns as much of parts as ends at the next multiple of strideBytes, if half a stride follows. The disk can
-// then work on one stride while the next is copied, and no page is written twice. That pays only for a large payload:
-// a batch of many smaller ones shows that the disk is busy already.
-func nextStride(offset int64, parts [][]byte) (stride [][]byte, more bool) {
-	parts = parts[:min(len(parts), maxWriteParts)]
-	room, total := int(strideBytes-offset%strideBytes), 0
-	for _, part := range parts {
-		total += len(part)
-	}
-	if total < room+strideBytes/2 || !slices.ContainsFunc(parts, func(part []byte) bool { return len(part) >= strideBytes }) {
-		return parts, false
-	}
-	for i := 0; room > 0; i++ {
-		stride = append(stride, parts[i][:min(room, len(parts[i]))])
-		room -= len(parts[i])
-	}
-	return stride, true
 }
 
 // Resize syncs its zeros piece by piece, so that a commit never waits behind many of them.
