@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/hosts"
 	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
@@ -30,15 +31,39 @@ func (c *Client) Connect(ctx context.Context, addr string, lanes ...Lane) {
 	}
 }
 
-// Resolve returns the addresses of a name that stands for several nodes, and otherwise none. Each must be tried by
-// itself, since a dial of the name takes the first that accepts, and so does a node that hangs.
-func (c *Client) Resolve(ctx context.Context, addr string) []string {
-	if resolver, can := c.network.(Resolver); can {
-		if addrs := resolver.Resolve(ctx, addr); len(addrs) > 1 {
-			return addrs
-		}
+// Resolve waits until a dial of addr need not wait for a name server. It returns the addresses of a name that stands for several
+// nodes, and otherwise none. Each must be tried by itself, since a dial of the name takes the first that accepts, and so does a node that hangs.
+func (c *Client) Resolve(ctx context.Context, addr string) ([]string, error) {
+	addrs, err := resolve(ctx, c.network, addr)
+	if err != nil {
+		return nil, connectionError(addr, err)
+	} else if len(addrs) == 1 {
+		return nil, nil
 	}
-	return nil
+	return addrs, nil
+}
+
+// resolve comes before the deadline of each dial.
+func resolve(ctx context.Context, network Network, addr string) ([]string, error) {
+	if resolver, can := network.(Resolver); can {
+		return resolver.Resolve(ctx, addr)
+	}
+	return []string{addr}, nil
+}
+
+// Listens reports whether anything accepts connections at an address.
+func Listens(ctx context.Context, network Network, addr string) bool {
+	addrs, err := resolve(ctx, network, addr)
+	if err != nil || addr == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := hosts.DialAny(ctx, addrs, network.Dial)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
 }
 
 // connection returns the established connection to an endpoint. Callers share one dial.
@@ -123,9 +148,13 @@ func (c *Client) dial(conn *clientConn, via string) error {
 	defer cancel(nil)
 	done := func() {}
 	defer func() { done() }()
+	defer time.AfterFunc(time.Duration(callerTimeout.ping)*watchTick, conn.onSilence).Stop()
+	addrs, err := resolve(ctx, c.network, cmp.Or(via, conn.addr))
+	if err != nil {
+		return err
+	}
 	timeout := time.AfterFunc(dialTimeout, func() { cancel(errDialTimeout) })
 	defer timeout.Stop()
-	defer time.AfterFunc(time.Duration(callerTimeout.ping)*watchTick, conn.onSilence).Stop()
 	reassured := func() {
 		done()
 		conn.reassuredAt.Store(new(time.Now()))
@@ -133,7 +162,7 @@ func (c *Client) dial(conn *clientConn, via string) error {
 	}
 	viaVersion, version := level.Current, level.Current
 	for {
-		raw, err := c.connect(ctx, cmp.Or(via, conn.addr))
+		raw, err := c.connect(ctx, addrs)
 		if err != nil {
 			return err
 		}
@@ -162,7 +191,7 @@ func (c *Client) dial(conn *clientConn, via string) error {
 }
 
 // connect returns the outcome of whichever attempt ends first.
-func (c *Client) connect(ctx context.Context, addr string) (net.Conn, error) {
+func (c *Client) connect(ctx context.Context, addrs []string) (net.Conn, error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
@@ -172,7 +201,7 @@ func (c *Client) connect(ctx context.Context, addr string) (net.Conn, error) {
 	defer cancel()
 	for ctx.Err() == nil {
 		c.goroutines.Go(func() {
-			conn, err := c.network.Dial(attempts, addr)
+			conn, err := hosts.DialAny(attempts, addrs, c.network.Dial)
 			select {
 			case ended <- attempt{conn, err}:
 			case <-attempts.Done():

@@ -19,10 +19,10 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// Resolver is a Network on which one name may stand for several nodes.
+// Resolver is a Network that has names. Its Dial is given only what Resolve has returned.
 type Resolver interface {
-	// Resolve returns each address of a HOST:PORT, or none if it cannot tell.
-	Resolve(ctx context.Context, addr string) []string
+	// Resolve returns each address of a HOST:PORT, which are at least one.
+	Resolve(ctx context.Context, addr string) ([]string, error)
 }
 
 // Lane picks one of the connections to a peer, so that heartbeats and revocations never queue behind file data.

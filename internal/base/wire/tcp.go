@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/hosts"
 )
 
 const (
@@ -34,16 +36,8 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // Resolve implements Resolver.
-func (TCP) Resolve(ctx context.Context, addr string) (addrs []string) {
-	host, port, err := net.SplitHostPort(addr)
-	if err != nil {
-		return nil
-	}
-	hosts, _ := net.DefaultResolver.LookupHost(ctx, host) // Dial reports a failure
-	for _, host := range hosts {
-		addrs = append(addrs, net.JoinHostPort(host, port))
-	}
-	return addrs
+func (TCP) Resolve(ctx context.Context, addr string) ([]string, error) {
+	return hosts.Process.Resolve(ctx, addr)
 }
 
 func resendSooner(_, _ string, socket syscall.RawConn) error {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/hosts"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
@@ -50,6 +51,10 @@ func (s *Server) dialOnward(c *serverConn, addr string) *Error {
 	if s.tunnels == nil || !s.isNode(addr) {
 		return Errorf(Unreachable, "it knows of no node at %s", printable(addr))
 	}
+	addrs, err := resolve(context.Background(), s.tunnels, addr)
+	if err != nil {
+		return Errorf(Unreachable, "it cannot reach %s either: %v", addr, err)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	if s.introduce != nil {
@@ -57,7 +62,7 @@ func (s *Server) dialOnward(c *serverConn, addr string) *Error {
 			return Errorf(Unreachable, "it cannot reach %s either: %v", addr, err)
 		}
 	}
-	onward, err := s.tunnels.Dial(ctx, addr)
+	onward, err := hosts.DialAny(ctx, addrs, s.tunnels.Dial)
 	if err != nil {
 		return Errorf(Unreachable, "it cannot reach %s either: %v", addr, err)
 	}

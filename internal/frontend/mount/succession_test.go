@@ -47,6 +47,7 @@ func serveKept(ctx context.Context, opts mount.Options) error {
 		})
 	}
 	mount.PassStart(opts.Dir)
+	obeySilencer(opts.Dir)
 	if opts.State, err = mount.TakeOver(ctx, link); err == nil {
 		opts.Ready = nil
 		err = mount.Serve(ctx, opts)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -48,6 +49,7 @@ type Cluster struct {
 	asked ident.Epoch   // that holds the last request; a node that is behind it is not believed
 	// unproven is set while the nodes in known have not shown that they use Bucket.
 	unproven bool
+	resolved bool // by resolveNodes
 }
 
 // sight is the cluster at one moment.
@@ -73,6 +75,7 @@ func (s *sight) view() planner.View {
 func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	found, blind := c.survey(ctx)
 	if blind == nil {
+		c.resolveNodes(ctx, found)
 		return found, nil
 	}
 	if c.Bucket == nil || ctx.Err() != nil || otherRelease(blind) {
@@ -90,6 +93,7 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 	c.learn(stored)
 	if restored || slices.ContainsFunc(c.addrs(), func(addr string) bool { return !slices.Contains(tried, addr) }) {
 		if found, blind = c.survey(ctx); blind == nil {
+			c.resolveNodes(ctx, found)
 			return found, nil
 		} else if otherRelease(blind) { // the nodes run, so the bucket alone would mislead
 			return nil, blind
@@ -102,23 +106,22 @@ func (c *Cluster) look(ctx context.Context) (*sight, error) {
 // otherRelease reports whether nodes run that this release cannot work with.
 func otherRelease(err error) bool { return wire.OtherVersion(err) || errors.Is(err, level.ErrOutdated) }
 
-// resolveSeeds adds to Seeds the addresses of each name that stands for several nodes.
-func (c *Cluster) resolveSeeds(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, findTimeout)
-	defer cancel()
-	for _, seed := range c.Seeds {
-		for _, addr := range c.Client.Resolve(ctx, seed) {
-			if !slices.Contains(c.Seeds, addr) {
-				c.Seeds = append(slices.Clip(c.Seeds), addr)
-			}
+// resolveNodes looks up the names of the nodes that run, once, so that no later call to one spends its deadline on that.
+func (c *Cluster) resolveNodes(ctx context.Context, s *sight) {
+	if c.resolved {
+		return
+	}
+	c.resolved = true
+	var lookups sync.WaitGroup
+	for i, n := range s.Nodes {
+		if s.nodes[i].Answered {
+			lookups.Go(func() { _, _ = c.Client.Resolve(ctx, n.Addr) }) // A call reports the failure.
 		}
 	}
+	lookups.Wait()
 }
 
 func (c *Cluster) survey(ctx context.Context) (*sight, error) {
-	if c.known.Config == nil {
-		c.resolveSeeds(ctx)
-	}
 	addr, err := c.findNode(ctx, c.addrs())
 	if err != nil {
 		return nil, err
@@ -202,28 +205,46 @@ func (c *Cluster) addrs() []string {
 	return addrs
 }
 
-// findAny returns the address of a node that answers, and that is in touch with another zone if any such does.
-func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
-	if len(addrs) == 0 {
-		return "", fmt.Errorf("%w: none is known", ErrNoNode)
+// finding is what one address has shown.
+type finding struct {
+	addr   string
+	who    *control.Identity
+	err    error
+	behind []string // the addresses of a seed that stands for several nodes, which has not been asked itself
+}
+
+// identify asks who is at an address. The deadline does not run while its name is looked up.
+func (c *Cluster) identify(ctx context.Context, addr string, isSeed bool, deadline time.Time) finding {
+	began := time.Now()
+	behind, err := c.Client.Resolve(ctx, addr)
+	if err != nil || isSeed && behind != nil {
+		return finding{addr: addr, err: err, behind: behind}
 	}
-	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(time.Since(began)))
 	defer cancel()
-	type answer struct {
-		addr string
-		who  *control.Identity
-		err  error
-	}
-	answers := make(chan answer, len(addrs))
+	who, err := control.Reach(ctx, control.Identify, c.Client, addr, &wire.Empty{}, route.Large) // as a survey is
+	return finding{addr: addr, who: who, err: err}
+}
+
+// findAny returns the address of a node that answers, and that is in touch with another zone if any such does. It adds to
+// Seeds the addresses of each seed that stands for several nodes.
+func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, over := make(chan finding), make(chan struct{})
+	defer close(over)
+	deadline := time.Now().Add(findTimeout)
 	var isolated string
-	var failure error
+	failure := fmt.Errorf("%w: none is known", ErrNoNode)
 	for asked, answered := 0, 0; answered < len(addrs); {
 		var next <-chan time.Time
 		if asked < len(addrs) {
-			go func(addr string) {
-				who, err := control.Reach(ctx, control.Identify, c.Client, addr, &wire.Empty{}, route.Large) // as a survey is
-				answers <- answer{addr, who, err}
-			}(addrs[asked])
+			go func(addr string, isSeed bool, deadline time.Time) {
+				select {
+				case answers <- c.identify(ctx, addr, isSeed, deadline):
+				case <-over:
+				}
+			}(addrs[asked], slices.Contains(c.Seeds, addrs[asked]), deadline)
 			asked++
 			next = time.After(nextNodeAfter / time.Duration(asked))
 		}
@@ -232,6 +253,9 @@ func (c *Cluster) findAny(ctx context.Context, addrs []string) (string, error) {
 		case a := <-answers:
 			answered++
 			switch {
+			case a.behind != nil:
+				fresh := slices.DeleteFunc(a.behind, func(addr string) bool { return slices.Contains(c.Seeds, addr) })
+				c.Seeds, addrs, deadline = slices.Concat(c.Seeds, fresh), slices.Concat(addrs, fresh), time.Now().Add(findTimeout)
 			case a.err != nil && wire.OtherVersion(failure): // which says more than any other
 			case a.err != nil:
 				failure = fmt.Errorf("%w, of the %d tried (%s: %w)", ErrNoNode, len(addrs), a.addr, a.err)

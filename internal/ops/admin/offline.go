@@ -112,7 +112,7 @@ func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network,
 		if err != nil {
 			return err
 		}
-		if n.Name == name && listens(ctx, network, n.Addr) {
+		if n.Name == name && wire.Listens(ctx, network, n.Addr) {
 			return fmt.Errorf("node %s still listens at %s, so its disk is not gone: check the name, or drain the node. "+
 				"If another program has that address, write %s", name, n.Addr, n.VolumeName())
 		}
@@ -131,7 +131,7 @@ func RefuseIfRunning(ctx context.Context, b bucket.Bucket, network wire.Network,
 // Runs reports whether a node listens or writes to the bucket, which takes some seconds to rule out. The configuration
 // cannot tell, once too few nodes are left to change it.
 func Runs(ctx context.Context, b bucket.Bucket, network wire.Network, n *config.Node) (bool, error) {
-	if listens(ctx, network, n.Addr) {
+	if wire.Listens(ctx, network, n.Addr) {
 		return true, nil
 	}
 	current, err := Config(ctx, b)
@@ -150,19 +150,6 @@ func Runs(ctx context.Context, b bucket.Bucket, network wire.Network, n *config.
 // an upgrade never learns of that, and overwrites the pulse of whichever node has its name now.
 func isHiddenByLost(c *config.Config, volume string) bool {
 	return slices.ContainsFunc(c.Lost, func(lost ident.Volume) bool { return lost.String() == volume })
-}
-
-func listens(ctx context.Context, network wire.Network, addr string) bool {
-	if addr == "" {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, findTimeout)
-	defer cancel()
-	conn, err := network.Dial(ctx, addr)
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
 }
 
 // ResumeFromBucket is Cluster.Resume for nodes that are to start without their journals. It fails with ErrNotStopped unless the

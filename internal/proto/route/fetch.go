@@ -78,9 +78,9 @@ func (r *Router) refresh() (inVain time.Duration, failure error) {
 			r.goroutines.Go(func() {
 				var a answer
 				if slices.Contains(r.seeds, addr) && !have.Has(addr) {
-					a.addrs = r.client.Resolve(ctx, addr)
+					a.addrs, a.err = r.client.Resolve(ctx, addr)
 				}
-				if a.addrs == nil {
+				if a.addrs == nil && a.err == nil {
 					began := time.Now()
 					a.epoch, a.err = r.fetch(ctx, addr, have, 0)
 					a.took = time.Since(began)

@@ -62,11 +62,11 @@ type named struct {
 	addrs []string
 }
 
-func (n named) Resolve(_ context.Context, addr string) []string {
+func (n named) Resolve(_ context.Context, addr string) ([]string, error) {
 	if addr != "farm:7000" {
-		return []string{addr}
+		return []string{addr}, nil
 	}
-	return slices.Clone(n.addrs)
+	return slices.Clone(n.addrs), nil
 }
 
 func TestOneNodeBehindANameIsEnough(t *testing.T) {
