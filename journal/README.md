@@ -14,6 +14,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Options passed over on paper](options-passed-over.md). Which designs were ruled out before any code existed?
 - [What testers found in the fixes of 0.4.0's bugs](testing-the-fixes.md). How often does a fix break something else, and how?
 - [What the fixes of 0.4.0's bugs cost together](cost-of-the-fixes.md). How much slower are a lone write and render night, and why?
+- [A wrong calendar](calendars.md). What does a jump do to each schedule, expiry and age?
 
 ## Ownership and the configuration
 

@@ -82,6 +82,10 @@ groups:
         expr: time() - (max by (job) (shoal_backup_timestamp_seconds) > 0) > 36 * 3600
         labels: { severity: ticket }
         annotations: { summary: "The last backup is {{ $value | humanizeDuration }} old. Run shoal backup." }
+      - alert: ShoalBackupMisdated
+        expr: max by (job) (shoal_backup_timestamp_seconds) - time() > 300
+        labels: { severity: ticket }
+        annotations: { summary: "The last backup is dated in the future, so its age is not known. Check the nodes' calendars, and run shoal backup." }
       - alert: ShoalMountStalls
         expr: sum by (job) (rate(shoal_mount_call_seconds_count[5m]) - ignoring (le) rate(shoal_mount_call_seconds_bucket{le=~"4(.0)?"}[5m])) > 0
         for: 10m

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/snapdiff"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -241,9 +242,17 @@ deletes no more of its snapshots. Without flags the command shows the schedule.`
 // printSnapshotStatus is the part of a status that tells of snapshots and backups, if there are any.
 func printSnapshotStatus(out io.Writer, s *admin.SnapshotStatus) {
 	if s.Snapshots > 0 {
-		fmt.Fprintf(out, "Snapshots: %d, and the newest is %v old.\n", s.Snapshots, time.Since(s.LastSnapshot).Round(time.Second))
+		fmt.Fprintf(out, "Snapshots: %d, and the newest is %s.\n", s.Snapshots, describeAge(s.LastSnapshot))
 	}
 	if !s.LastBackup.IsZero() {
-		fmt.Fprintf(out, "The last backup is %v old.\n", time.Since(s.LastBackup).Round(time.Second))
+		fmt.Fprintf(out, "The last backup is %s.\n", describeAge(s.LastBackup))
 	}
+}
+
+// describeAge is for a time from a node's calendar.
+func describeAge(t time.Time) string {
+	if clock.IsAhead(t, time.Now()) {
+		return fmt.Sprintf("dated %v in the future", time.Until(t).Round(time.Second))
+	}
+	return fmt.Sprintf("%v old", max(0, time.Since(t)).Round(time.Second))
 }

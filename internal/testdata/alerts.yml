@@ -49,3 +49,14 @@ tests:
           - exp_labels: { severity: ticket, job: farm, instance: a }
             exp_annotations: { summary: "a has met a bad checksum or a failing disk. Read its log." }
       - { eval_time: 65m, alertname: ShoalDamage }
+  - name: a backup is dated in the future until the next one
+    interval: 1m
+    input_series:
+      - { series: 'shoal_backup_timestamp_seconds{job="farm",instance="a"}', values: 86400x10 600x10 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: ShoalBackupMisdated
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: farm }
+            exp_annotations: { summary: "The last backup is dated in the future, so its age is not known. Check the nodes' calendars, and run shoal backup." }
+      - { eval_time: 15m, alertname: ShoalBackupMisdated }

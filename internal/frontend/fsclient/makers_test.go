@@ -38,3 +38,39 @@ func TestTheCloseOfAFileThatIsGoneFailsOnlyIfItWasWritten(t *testing.T) {
 		p.want(written.NoteClosed(ctx), syscall.ESTALE)
 	})
 }
+
+// publishBesideASilentMaker reports whether another client's chmod publishes a file whose maker is cut off.
+func publishBesideASilentMaker(ctx context.Context, p pair, meanwhile func(ident.Ino)) bool {
+	dir := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "published", Mode: syscall.S_IFDIR | 0o755})).Ino
+	p.want(p.a.MakeImmutableWhenReadOnly(ctx, root, dir), nil)
+	f := p.a.Open(must(p.a.Create(ctx, root, fsop.Create{Dir: dir, Name: "wood", Mode: syscall.S_IFREG | 0o444})).Ino)
+	f.BeMaker()
+	p.cluster.Net.Isolate("a")
+	meanwhile(f.Ino())
+	time.Sleep(fsop.KeepOpenFor + time.Minute)
+	after := must(p.b.SetAttr(ctx, root, fsop.SetAttr{Ino: f.Ino(), Mode: new(uint32(0o444))}))
+	return after.IsImmutable()
+}
+
+func TestAWrongCalendarPublishesNoFileOfASilentMaker(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		if publishBesideASilentMaker(ctx, p, func(ident.Ino) {
+			for _, node := range p.cluster.Names("nodes") {
+				p.cluster.Clock(string(node)).Jump(2 * fsop.KeepSilentFor)
+			}
+		}) {
+			p.Error("the file is immutable")
+		}
+	})
+}
+
+func TestASilentMakersFileFromTheFutureIsPublishedAfterADay(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		if !publishBesideASilentMaker(ctx, p, func(file ident.Ino) {
+			must(p.b.SetAttr(ctx, root, fsop.SetAttr{Ino: file, Mtime: new(fsop.Time(time.Now().AddDate(1, 0, 0).UnixNano()))}))
+			p.cluster.Suspend(fsop.KeepSilentFor)
+		}) {
+			p.Error("the file is not immutable")
+		}
+	})
+}

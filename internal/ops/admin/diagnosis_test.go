@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -60,5 +61,15 @@ func TestANodeThatAnswersAndCountsAsDownIsAProblem(t *testing.T) {
 	s.Nodes[2].State = config.Down
 	if problems := strings.Join(s.problems(planner.Health{}), "\n"); !strings.Contains(problems, "node nc ") || !strings.Contains(problems, "MTU") {
 		t.Errorf("the problems are %q", problems)
+	}
+}
+
+func TestALateSnapshotIsAProblem(t *testing.T) {
+	s := soundSight()
+	for age, want := range map[time.Duration]bool{0: false, 3 * time.Minute: false, time.Hour: true} {
+		s.Snapshots.Schedule = []config.Series{{Every: time.Minute, Keep: 3, Last: time.Now().Add(-age).UnixNano()}}
+		if problems := s.status().Problems; strings.Contains(strings.Join(problems, "\n"), "every 1m0s is ") != want {
+			t.Errorf("with a snapshot that is %v old, the problems are %q", age, problems)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
@@ -20,6 +21,8 @@ import (
 const (
 	// cutTimeout is longer than a node tries for one call.
 	cutTimeout = 30 * time.Second
+	// lateAfter leaves a scheduled snapshot the time to outwait a failover.
+	lateAfter = 5 * time.Minute
 	// shardsAtOnce are asked what their snapshots hold.
 	shardsAtOnce = 512
 )
@@ -92,6 +95,26 @@ func (s *sight) snapshotStatus() (status SnapshotStatus) {
 		status.LastBackup = time.Unix(0, all.BackedUp)
 	}
 	return status
+}
+
+// snapshotProblems judges by this machine's calendar.
+func (s *sight) snapshotProblems(now time.Time) (problems []string) {
+	for _, series := range s.Snapshots.Schedule {
+		if overdue := series.Overdue(now); overdue > lateAfter {
+			problems = append(problems, fmt.Sprintf("the snapshot that is to be taken every %v is %v late: check the nodes' calendars, "+
+				"and look for `a scheduled snapshot is late` in their logs", series.Every, overdue.Round(time.Second)))
+		}
+	}
+	ahead := func(what string, at time.Time) {
+		if clock.IsAhead(at, now) {
+			problems = append(problems, fmt.Sprintf("%s is dated %v in the future, so its age is not known: check the calendars of this "+
+				"machine and of the nodes. Once those are right, the next one mends this", what, at.Sub(now).Round(time.Second)))
+		}
+	}
+	status := s.snapshotStatus()
+	ahead("the newest snapshot", status.LastSnapshot)
+	ahead("the last backup", status.LastBackup)
+	return problems
 }
 
 // askCutter repeats a call to the most senior node that answers, until it succeeds or is refused.

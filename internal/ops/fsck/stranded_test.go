@@ -43,6 +43,23 @@ func (w *world) startAll() {
 	w.reconnect()
 }
 
+func TestASalvageVouchesForNoTimeThatIsStillToCome(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 30, Shards: 1}, func(w *world) {
+		for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+			for _, name := range w.Names(simcluster.AllNodes) {
+				w.Clock(string(name)).Jump(by)
+			}
+			if w.put(ident.Root, by.String(), 1000); by > 0 {
+				w.must(w.Admin().Flush(w.ctx, nil))
+			}
+		}
+		w.Wipe(simcluster.AllNodes)
+		if bound := w.plan(salvage.Options{}).KeptBefore(); bound.After(time.Now()) {
+			w.Errorf("all is said to be kept from before %v", bound)
+		}
+	})
+}
+
 // The night nodes have taken the shard over, and the day nodes that have its unflushed records are then destroyed.
 func TestAnOwnerThatOutlivesPartOfItsLogLosesOnlyThoseBytes(t *testing.T) {
 	simulate(t, simcluster.Options{Seed: 30, Shards: 1}, func(w *world) {

@@ -215,6 +215,7 @@ func (p *Plan) examineShard(ctx context.Context, report *Shard, epoch ident.Epoc
 		return nil, err
 	}
 	if !s.remains.Disproved { // or the watermarks were taken from a log that had already lost records
+		s.series.Doubt(time.Now())
 		report.KeptBefore = s.series.Before(whole)
 	}
 	if err := s.listDamaged(report); err != nil {

@@ -146,6 +146,27 @@ func TestTheRepeatOfAKilledRemovalTakesNoNewTree(t *testing.T) {
 	})
 }
 
+func TestAMomentOfAWrongCalendarLetsNoRepeatTakeANewTree(t *testing.T) {
+	withShot(t, func(s studio) {
+		laptop, err := s.Client(s.ctx, "laptop", "a")
+		s.must(err, s.tree.MkdirAll("show"+deepFolder, 0o755))
+		go func() { _ = trees.NewJob(laptop, root).Remove(s.ctx, "/show") }()
+		s.awaitHidden()
+		laptop.Close()
+		s.must(s.tree.MkdirAll("show/new", 0o755))
+		time.Sleep(time.Minute)
+		for _, by := range []time.Duration{365 * 24 * time.Hour, -365 * 24 * time.Hour} {
+			for _, name := range s.Names(simcluster.AllNodes) {
+				s.Clock(string(name)).Jump(by)
+			}
+			time.Sleep(2 * time.Minute)
+		}
+		if err := s.job(root).Remove(s.ctx, "/show"); err == nil || !strings.Contains(err.Error(), "left alone") {
+			s.Errorf("the repeat gives %v", err)
+		}
+	})
+}
+
 func TestTheNextRunOfAFinishedRemovalOfAHardLinkSucceeds(t *testing.T) {
 	withShot(t, func(s studio) {
 		s.must(s.tree.Link("shot/hero", "link"))

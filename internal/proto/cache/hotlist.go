@@ -94,7 +94,7 @@ func (h hotLists) current(ctx context.Context) (lists []hotList, _ error) {
 			if _, err := fmt.Sscanf(object.Key, h.prefix+startFormat, &seconds); err != nil {
 				continue
 			}
-			if start := time.Unix(seconds, 0); time.Since(start) > keepListsFor {
+			if start := time.Unix(seconds, 0); time.Since(start).Abs() > keepListsFor {
 				expired = append(expired, object.Key)
 			} else {
 				lists = append(lists, hotList{object.Key, start})

@@ -82,6 +82,7 @@ func TestALeavingNodeSavesItsListAndOldListsAreDeleted(t *testing.T) {
 		c.services[0].Leave(t.Context())
 		lists := c.services[0].warmer.lists
 		check(t, lists.put(t.Context(), time.Now().Add(-keepListsFor-time.Minute), "gone", nil))
+		check(t, lists.put(t.Context(), time.Now().Add(keepListsFor+time.Minute), "ahead", nil))
 		must(c.lists.Put(t.Context(), lists.prefix+"notes", []byte("not ours"), bucket.Always))
 		if current, stored := must(lists.current(t.Context())), c.storedLists(); len(current) != 1 || len(stored) != 2 {
 			t.Errorf("%v are current, and %v are stored", current, stored)

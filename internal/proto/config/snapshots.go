@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
@@ -74,8 +75,23 @@ type Series struct {
 	Last  int64 // It is the At of its latest snapshot, or zero.
 }
 
-// IsDue reports whether the series has no snapshot yet in the period of a time.
-func (s Series) IsDue(now time.Time) bool { return s.Last < now.Truncate(s.Every).UnixNano() }
+// Slack is how far calendars may differ without that mattering to the series.
+func (s Series) Slack() time.Duration { return s.Every / 10 }
+
+// IsDue reports whether the series has no snapshot yet in the period of a time. One that is dated after that period does
+// not count, unless it is only just ahead, as when two nodes' calendars differ a little.
+func (s Series) IsDue(now time.Time) bool {
+	last, period := time.Unix(0, s.Last), now.Truncate(s.Every)
+	return s.Last == 0 || last.Before(period) || !last.Before(period.Add(s.Every)) && last.Sub(now) > s.Slack()
+}
+
+// Overdue returns for how long the series has lacked a snapshot, which is not above zero if it lacks none or has never had one.
+func (s Series) Overdue(now time.Time) time.Duration {
+	if s.Last == 0 {
+		return 0
+	}
+	return now.Sub(time.Unix(0, s.Last).Truncate(s.Every).Add(s.Every))
+}
 
 func (s Snapshots) clone() Snapshots {
 	s.Kept, s.Dropped, s.Schedule = slices.Clone(s.Kept), slices.Clone(s.Dropped), slices.Clone(s.Schedule)
@@ -265,8 +281,19 @@ func (s *Snapshots) SetSeries(every time.Duration, keep int) error {
 	return nil
 }
 
-// CountSince returns how many of the kept snapshots were taken after a time.
-func (s *Snapshots) CountSince(t time.Time) int {
-	older, _ := slices.BinarySearchFunc(s.Kept, t.UnixNano(), func(one Snapshot, at int64) int { return cmp.Compare(one.At, at) })
-	return len(s.Kept) - older
+// CountRecent returns how many of the kept snapshots are no older than an age. Their times need not be in order.
+func (s *Snapshots) CountRecent(age time.Duration, now time.Time) (count int) {
+	for i := range s.Kept {
+		if at := time.Unix(0, s.Kept[i].At); now.Sub(at) <= age && !clock.IsAhead(at, now) {
+			count++
+		}
+	}
+	return count
+}
+
+// NoteBackup records that the snapshot of a time has been backed up. An earlier record that is still to come gives way to any.
+func (s *Snapshots) NoteBackup(at int64, now time.Time) {
+	if at > s.BackedUp || clock.IsAhead(time.Unix(0, s.BackedUp), now) {
+		s.BackedUp = at
+	}
 }

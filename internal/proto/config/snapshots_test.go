@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -40,5 +41,31 @@ func TestJustTheDeletedAndTheFailedAreDropped(t *testing.T) {
 		if all.IsDropped(number) != (all.Numbered(number) == nil) {
 			t.Errorf("attempt %d is both kept and dropped, or neither", number)
 		}
+	}
+}
+
+func TestASeriesIsDueUnlessItsPeriodHasASnapshot(t *testing.T) {
+	noon := time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		last, now time.Duration
+		due       bool
+	}{
+		{0, 59 * time.Minute, false}, {59 * time.Minute, time.Hour, true}, {50 * time.Minute, 0, false},
+		{0, -time.Minute, false}, {0, -10 * time.Minute, true}, {24 * time.Hour, 0, true},
+	} {
+		if series := (config.Series{Every: time.Hour, Last: noon.Add(c.last).UnixNano()}); series.IsDue(noon.Add(c.now)) != c.due {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
+
+func TestASnapshotFromTheFutureIsNotRecent(t *testing.T) {
+	var all config.Snapshots
+	now := time.Unix(1e9, 0)
+	for _, age := range []time.Duration{3 * time.Hour, -24 * time.Hour, 2 * time.Hour, time.Minute, -time.Second} {
+		all.Kept = append(all.Kept, config.Snapshot{At: now.Add(-age).UnixNano()})
+	}
+	if count := all.CountRecent(time.Hour, now); count != 2 {
+		t.Errorf("%d are recent", count)
 	}
 }

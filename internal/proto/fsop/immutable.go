@@ -36,5 +36,5 @@ func (a *Attr) Thaw() { a.Fixed, a.ImmutableAt = a.Fixed&WhenReadOnly, 0 }
 
 // IsSettled guesses that a lease on the inode will hold up no writer.
 func (a *Attr) IsSettled(now time.Time) bool {
-	return a.IsImmutable() || now.Sub(time.Unix(0, int64(a.Ctime))) > clock.LeaseTerm
+	return a.IsImmutable() || now.Sub(time.Unix(0, int64(a.Ctime))).Abs() > clock.LeaseTerm
 }

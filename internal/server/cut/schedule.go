@@ -2,6 +2,8 @@ package cut
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -21,8 +23,10 @@ const (
 func (c *Cutter) Run(ctx context.Context) {
 	var attempt ident.Epoch
 	var since time.Time
+	pace := rhythm{}
 	for pause := lookEvery; clock.Sleep(ctx, pause) == nil; {
 		cfg := c.o.Member.Config()
+		pace.watch(cfg.Snapshots.Schedule)
 		if pause = lookEvery; cfg.Snapshots.Attempt != attempt {
 			attempt, since = cfg.Snapshots.Attempt, time.Now()
 		}
@@ -33,7 +37,7 @@ func (c *Cutter) Run(ctx context.Context) {
 			// A failure is tried again at the next look.
 			_ = c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) { return draft.Snapshots.GiveUp(number), nil })
 		}
-		if due := dueAt(cfg.Snapshots.Schedule, c.o.Now()); due.KeptFor != nil {
+		if due := dueAt(&cfg.Snapshots, pace, c.o.Now()); due.KeptFor != nil {
 			if err := c.take(ctx, due); err != nil && ctx.Err() == nil {
 				c.o.Log.Warn("a scheduled snapshot is late", "name", due.Name, "error", err)
 				pause = restAfterFailure
@@ -43,12 +47,24 @@ func (c *Cutter) Run(ctx context.Context) {
 }
 
 // dueAt returns one snapshot for all the series that are due.
-func dueAt(schedule []config.Series, now time.Time) config.Snapshot {
-	due := config.Snapshot{Name: config.ScheduledPrefix + now.UTC().Format("2006-01-02T1504Z")}
-	for _, series := range schedule {
-		if series.IsDue(now) {
+func dueAt(all *config.Snapshots, pace rhythm, now time.Time) config.Snapshot {
+	due := config.Snapshot{Name: nameAt(all, now)}
+	for _, series := range all.Schedule {
+		if series.IsDue(now) && pace.allows(series, now) {
 			due.KeptFor = append(due.KeptFor, series.Every)
 		}
 	}
 	return due
+}
+
+// nameAt adds a number to a name that an earlier calendar has used. That of a series' latest snapshot stays as it is, so a
+// series that is added in the same minute waits for the next.
+func nameAt(all *config.Snapshots, now time.Time) string {
+	minute := config.ScheduledPrefix + now.UTC().Format("2006-01-02T1504Z")
+	for name, number := minute, 2; ; name, number = fmt.Sprint(minute, ".", number), number+1 {
+		same := all.Named(name)
+		if same == nil || slices.ContainsFunc(all.Schedule, func(s config.Series) bool { return s.Last == same.At }) {
+			return name
+		}
+	}
 }

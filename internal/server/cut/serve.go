@@ -32,7 +32,7 @@ func (c *Cutter) serve() {
 	})
 	handle(c, NoteBackup, func(ctx context.Context, note *BackupNote) (bool, error) {
 		return false, c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) {
-			draft.Snapshots.BackedUp = max(draft.Snapshots.BackedUp, note.At)
+			draft.Snapshots.NoteBackup(note.At, c.o.Now())
 			return true, nil
 		})
 	})

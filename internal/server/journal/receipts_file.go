@@ -70,7 +70,7 @@ func lockOwn(path string, flag int) (*os.File, error) {
 func removeStaleReceipts(folder string) {
 	paths, _ := filepath.Glob(filepath.Join(folder, receiptsPrefix+"*")) // the pattern is sound
 	for _, path := range paths {
-		if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()) < staleReceipts {
+		if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()).Abs() < staleReceipts {
 			continue
 		}
 		if file, err := lockOwn(path, 0); err == nil {

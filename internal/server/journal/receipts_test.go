@@ -138,3 +138,14 @@ func TestReceiptsOutliveTheirProcessAndServeOneAtATime(t *testing.T) {
 		t.Errorf("%v is left", files())
 	}
 }
+
+func TestAbandonedReceiptsFromTheFutureAreRemoved(t *testing.T) {
+	folder := t.TempDir()
+	path := filepath.Join(folder, receiptsPrefix+"1")
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, time.Time{}, time.Now().AddDate(1, 0, 0))); err != nil {
+		t.Fatal(err)
+	}
+	if removeStaleReceipts(folder); len(must(os.ReadDir(folder))) > 0 {
+		t.Error("the file is left")
+	}
+}

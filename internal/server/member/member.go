@@ -84,10 +84,11 @@ type Options struct {
 
 // Member is one boot of one node.
 type Member struct {
-	o      Options
-	ctx    context.Context // ends at Close
-	cancel context.CancelFunc
-	loops  sync.WaitGroup
+	calendar *clock.Calendar
+	o        Options
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
+	loops    sync.WaitGroup
 
 	finished chan struct{} // closed once outcome is set
 	finish   func(outcome error)
@@ -130,6 +131,7 @@ type arrival struct {
 // New registers the member's handlers. Call Join once the server is serving.
 func New(o Options) *Member {
 	m := &Member{
+		calendar:  clock.NewCalendar(o.Clock),
 		o:         o,
 		finished:  make(chan struct{}),
 		behind:    make(chan string, 1),

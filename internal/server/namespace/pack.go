@@ -1,10 +1,12 @@
 package namespace
 
 import (
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"time"
 )
 
 // sparseTenths is the share of a pack that must be live for compaction to leave it alone.
@@ -74,7 +76,8 @@ type SparsePack struct {
 }
 
 // SparsePacks returns up to limit of those that were written by some time, the emptiest first.
-func (v View) SparsePacks(limit int, writtenBy fsop.Time) (packs []SparsePack, err error) {
+// A pack that is dated after now counts as old, or it would hold back all those behind it.
+func (v View) SparsePacks(limit int, writtenBy fsop.Time, now time.Time) (packs []SparsePack, err error) {
 	for tenth := uint64(0); tenth < sparseTenths && len(packs) < limit; tenth++ {
 		var queued []chunk.Object // oldest first
 		err = v.Map.Scan(key(classSparse, tenth), key(classSparse, tenth+1), func(key string, _ []byte) bool {
@@ -83,7 +86,7 @@ func (v View) SparsePacks(limit int, writtenBy fsop.Time) (packs []SparsePack, e
 		})
 		for i := 0; err == nil && i < len(queued); i++ {
 			var use packUse
-			if use, _, err = get[packUse](v.Map, packKey(queued[i])); use.Written > writtenBy {
+			if use, _, err = get[packUse](v.Map, packKey(queued[i])); use.Written > writtenBy && !clock.IsAhead(time.Unix(0, int64(use.Written)), now) {
 				break
 			}
 			packs = append(packs, SparsePack{queued[i], use.Stored, use.Live})

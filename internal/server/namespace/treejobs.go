@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -22,12 +23,12 @@ const (
 func jobKey(id uint64) string { return key(classJob, id) }
 
 // Jobs returns the shard's jobs that are not over, and drops a batch of old outcomes.
-func (t *Txn) Jobs() (running []treejob.Job, _ error) {
+func (t *Txn) Jobs(calendar *clock.Calendar) (running []treejob.Job, _ error) {
 	var old []string
 	err := each(t.Map, key(classJob), key(classJob+1), func(key string, job treejob.Job) bool {
 		if !job.Status.Over {
 			running = append(running, job)
-		} else if age := time.Duration(t.now - job.EndedAt).Abs(); age > keepOutcomesFor && (!job.Unheard || age > keepUnheardFor) && !batchSize.Reached(len(old)) {
+		} else if age := calendar.Distance(time.Unix(0, int64(job.EndedAt))); age > keepOutcomesFor && (!job.Unheard || age > keepUnheardFor) && !batchSize.Reached(len(old)) {
 			old = append(old, key)
 		}
 		return true

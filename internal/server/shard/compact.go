@@ -77,7 +77,7 @@ func (o flusher) compact(ctx context.Context) error {
 		writtenBy = fsop.Time(o.host.Clock.Wall().Add(-age).UnixNano())
 	}
 	err := o.commits.View(ctx, func(v commit.View) (err error) {
-		sparse, err = v.SparsePacks(maxCompactedPacks+absent.most(), writtenBy)
+		sparse, err = v.SparsePacks(maxCompactedPacks+absent.most(), writtenBy, o.host.Clock.Wall())
 		return err
 	})
 	if err != nil {

@@ -70,6 +70,7 @@ type Options struct {
 // Host runs the owners of one node.
 type Host struct {
 	Options
+	calendar   *clock.Calendar
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -143,6 +144,7 @@ func (a *assignment) giveUp() bool {
 func NewHost(options Options) *Host {
 	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
 	h := &Host{Options: options, packMemory: &packBudget{Weighted: semaphore.NewWeighted(options.PackBytes)}, assignments: map[ident.Shard]*assignment{}}
+	h.calendar = clock.NewCalendar(h.Clock)
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	h.pace = newPace(h.Journal.TimeLeft)
 	if h.FlushAfter == 0 {

@@ -112,7 +112,7 @@ func (u unclosedFiles) hasGone(maker ident.Client, file *fsop.Attr) bool {
 	case maker == 0, word.givenUp:
 		return true
 	}
-	idle := u.host.Clock.Wall().Sub(time.Unix(0, int64(file.Mtime)))
+	idle := max(u.host.calendar.Earliest().Sub(time.Unix(0, int64(file.Mtime))), u.history.age(now, file.DataVersion)) // The time may be wrong.
 	return unnamedFor(fsop.KeepOpenFor) && (!u.host.Grantor.Silent(maker) || idle >= fsop.KeepSilentFor)
 }
 

@@ -219,7 +219,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 		s.FlushAfter = 0
 	}
 	if s.Patches > 0 && summary.Marked > s.OldestPatch {
-		s.Snapshots = o.host.config.Load().Snapshots.CountSince(o.host.Clock.Wall().Add(-s.Ages.Of(max(s.OldestPatch, s.Spared.Through))))
+		s.Snapshots = o.host.config.Load().Snapshots.CountRecent(s.Ages.Of(max(s.OldestPatch, s.Spared.Through)), o.host.Clock.Wall())
 	}
 	s.Emptied, s.OverlayTooLarge = len(o.emptied) > 0, o.overlayTooLarge()
 	work := flushpolicy.Decide(&s)

@@ -142,7 +142,7 @@ func (o foreman) resumeJobs() {
 	}
 	o.spawnUnlessRunning(&o.treeJobs.starting, "resume clones and removals", func() error {
 		return o.commits.Update(o.ctx, func(t *namespace.Txn) error {
-			running, err := t.Jobs()
+			running, err := t.Jobs(o.host.calendar)
 			for _, job := range running {
 				o.start(job.ID)
 			}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -115,11 +116,21 @@ func (s *Series) forgetClosed(shard *config.Shard) {
 
 // Take adds an owner's report. No time in it counts as later than now, so one wrong clock cannot overstate what is safe.
 func (s *Series) Take(r Report, now time.Time) {
+	s.Doubt(now)
 	for _, m := range []Mark{r.Began, r.Latest} {
 		s.Add(Mark{m.Pos, min(m.At, now.UnixNano())})
 	}
 	s.trim(r.Flushed)
 	s.noteCommits(r.Committed)
+}
+
+// Doubt forgets the times that are still to come. They are from a wrong calendar, and would outrank every later one.
+func (s *Series) Doubt(now time.Time) {
+	for i, m := range s.Marks {
+		if clock.IsAhead(m.Time(), now) {
+			s.Marks[i].At = 0
+		}
+	}
 }
 
 // Add adds one mark.

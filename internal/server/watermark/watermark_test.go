@@ -32,6 +32,16 @@ func TestASeriesStaysSmallAndNeverOverstates(t *testing.T) {
 	}
 }
 
+func TestAMomentOfTheWritersWrongCalendarDoesNotOverstateLater(t *testing.T) {
+	var s Series
+	for n, at := range []int{0, 1e6, 2, 3} {
+		s.Take(Report{Latest: At(ident.Pos(n), second(at)), Flushed: ident.Pos(n)}, second(at))
+	}
+	if bound := s.Before(3); !bound.Equal(second(3)) {
+		t.Errorf("the bound is %v late", bound.Sub(second(3)))
+	}
+}
+
 func TestWritersKeepEachOthersMarksAndOutliveDamage(t *testing.T) {
 	ctx, b, c := t.Context(), bucket.NewMemory(bucket.MemoryOptions{}), &config.Config{Cluster: 1, Shards: make([]config.Shard, 1)}
 	writers := []*Writer{NewWriter(b), NewWriter(b)}

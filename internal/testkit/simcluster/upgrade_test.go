@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // expectLevel checks the version byte in the bucket, and what an operator and a client are told.
@@ -44,6 +45,21 @@ func TestFinalizingUnderLoad(t *testing.T) {
 		w.expectLevel(level.Current)
 		w.check(w.Finalize(w.ctx))
 		w.audit()
+	})
+}
+
+func TestAMomentOfAWrongCalendarFinalizesNothing(t *testing.T) {
+	simulateAt(t, level.Previous, 3, func(w *world) {
+		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(time.Minute), nil))
+		for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+			for _, name := range w.Names(simcluster.AllNodes) {
+				w.Clock(string(name)).Jump(by)
+			}
+			time.Sleep(10 * time.Second)
+			w.expectLevel(level.Previous)
+		}
+		time.Sleep(time.Minute)
+		w.expectLevel(level.Current)
 	})
 }
 

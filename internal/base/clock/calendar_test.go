@@ -1,0 +1,41 @@
+package clock_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+)
+
+type wrong struct {
+	clock.Virtual
+	by time.Duration
+}
+
+func (w *wrong) Wall() time.Time { return time.Now().Add(w.by) }
+
+func TestACalendarBelievesAJumpOnlyAfterADay(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		machine := &wrong{}
+		calendar := clock.NewCalendar(machine)
+		for i, step := range []struct{ after, by, earliest, distance time.Duration }{
+			{time.Hour, time.Second, time.Second, time.Second},
+			{time.Hour, 0, 0, 0},
+			{time.Hour, year, 0, 0},
+			{time.Hour, -year, -year, 0},
+			{23 * time.Hour, 0, 0, 0},
+			{23 * time.Hour, year, 0, 0},
+			{23 * time.Hour, year, 0, 0},
+			{time.Hour, year, year, year},
+			{time.Hour, 0, 0, 0},
+		} {
+			time.Sleep(step.after)
+			machine.by = step.by
+			if earliest, distance := time.Until(calendar.Earliest()), calendar.Distance(time.Now()); earliest != step.earliest || distance != step.distance {
+				t.Errorf("at step %d the earliest time is off by %v, and the true time is at least %v away", i, earliest, distance)
+			}
+		}
+	})
+}
