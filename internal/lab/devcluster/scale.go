@@ -3,6 +3,7 @@ package devcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -121,7 +123,9 @@ func (c *Cluster) convergeOn(ctx context.Context, count int, ready func(admin.No
 				}
 			}
 		}
-		if err != nil && ctx.Err() == nil {
+		if errors.Is(err, level.ErrOutdated) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
 			waiting = err.Error()
 		}
 		c.report("%s", waiting)

@@ -56,9 +56,6 @@ type PolicyChange struct {
 
 // ChangePolicy changes a draft, or refuses and leaves it alone.
 func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
-	if c.Outdated() { // An earlier release could still start on the tree, and would drop the setting.
-		return false, errors.New("the tree is of an earlier release, so nothing was changed: first start its nodes with this one")
-	}
 	next := c.Policy
 	next.ACLs, next.Audit = next.ACLs || change.AllowACLs, *cmp.Or(change.Audit, &next.Audit)
 	if slow := change.Slow; slow != nil {
@@ -68,6 +65,9 @@ func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
 	if len(next.Slowings) > MaxSlowings {
 		return false, fmt.Errorf("at most %d users and hosts can be slowed at once", MaxSlowings)
 	}
-	changed, c.Policy = !next.Equal(&c.Policy), next
+	if changed = !next.Equal(&c.Policy); changed && c.Outdated() { // An earlier release could still start, and drop the setting.
+		return false, errors.New("the tree is of an earlier release, so nothing was changed: first start its nodes with this one")
+	}
+	c.Policy = next
 	return changed, nil
 }
