@@ -36,7 +36,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [When a shard counts as served](served-shards.md). Why was `status` too hopeful?
 - [Machines that half work](half-working-machines.md). What finds a node that answers pings, but does no useful work?
 - [Spot nodes](spot-nodes.md). How may all the night's machines vanish at once?
-- [Upgrading without a stop](upgrades.md). Can an unchanged 0.3.0 be one side of a rolling upgrade?
+- [Upgrading without a stop](upgrades.md). Can an unchanged 0.3.0 be one side of a rolling upgrade, and how is an older tree raised safely?
 
 ## The journal and writes
 

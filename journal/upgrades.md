@@ -110,3 +110,31 @@ But a studio that still runs 0.3.0 should not have to pass through 0.4.0's bugs,
 
 It costs a second run of the upgrade scenario in CI, about 620 processor-seconds, and the branches for level 3 stay for one more release.
 The stored trees of 0.4.0 were written by commit eeab5a3f itself, with only the test that stores them copied into it.
+
+## Running beside one release again
+Running beside two releases cost more than it had seemed to. There were 37 gates with over 100 uses, each with a branch that only an unfinished upgrade ran, and six known issues that existed only there.
+So 0.6.0 runs beside a finalized 0.5.0 alone. Its code assumes level 5, and every older tree must be raised before it serves. Stored data is still decoded for ever.
+
+**The danger** is a tree that looks crashed and is not. Its old nodes may be paused or cut off, and would go on at the old level while new clients rely on the new one. No probe can rule that out.
+
+| Option | Verdict |
+| --- | --- |
+| Raise only a cleanly stopped tree | It is safe, but a crashed tree would need its old release once more, and so would a salvage. |
+| A command by which the operator vouches that the old nodes have ended | Safety would rest on a person's word, and a power cut would need that person. |
+| Raise to level 5 | It keeps a way back to 0.5.0. But a woken node of 0.5.0 may then talk to new nodes and clients while it still has the configuration of level 4. |
+| Raise to level 6, in the epoch of the first join | **Chosen.** No old process can read or write a later epoch, and the wire's floor shuts it out. |
+
+A woken old node is then just a node that is cut off for good. Old nodes in two zones can even go on serving old mounts, and what they save is in their journals. A takeover must seal all replicas of a segment but one, so it waits until one of them has been restarted with this release, and then finds those records.
+The price is that a tree which skips 0.5.0 cannot go back to it.
+
+- **The probes only spare an outage.** A node refuses to start if an old one answers, or if a pulse changes while the configuration is still outdated. A new node has a pulse only after its join, so new nodes that start together do not take each other for old. The join holds only for the epoch that was probed.
+- **A joiner must not ask an old node to write its join,** since that would not raise the tree. So the wire's floor is 6 as soon as a node has read an outdated configuration.
+- **Level 5 is offered at once, and level 6 as after any finalizing.** Every possible owner has read level 6, and each record enters its owner's level, as in a new tree. The gap between the two makes each idle shard write a record too.
+- **Finalizing never migrated anything itself.** The count of usage and the search for files that have left projects go by each shard's summary, so they run after a raising as well.
+- **A salvage and a restore raise too,** since they write records and seals. The salvage of a crashed tree of format 1 or 2 turned out to have been refused, by the guard that keeps commands from locking old nodes out. That guard now lets a change pass that leaves no node.
+- **Code that went:** the memory of a schedule, the recording of levels from reports, and the second survey. All three made up for fields that 0.3.0 or 0.4.0 dropped.
+
+**Wrong guesses.** The first refusal of an outdated cluster in clients looked at the level of every routing reply. A reply that says "nothing newer" has none, so refreshes failed, which a test of a hung call showed.
+The stored trees that crashed while finalizing were opened with the seed that had last run them. So each node had its predecessor's boot id, and never joined. They now get a fresh seed.
+
+The stored trees of 0.5.0 were written by commit 8371325a, with only the test that stores them copied into it. That test could not run as it was, since level 5 waits for the bucket where the test holds flushes back.

@@ -74,12 +74,9 @@ func formatUsage(u project.Usage) string {
 }
 
 func printTreeUsage(out io.Writer, s *admin.Status) {
-	switch {
-	case !s.Finalized:
-		fmt.Fprintln(out, "The tree's size is counted once the upgrade is finalized.")
-	case s.MissingShards > 0:
+	if s.MissingShards > 0 {
 		fmt.Fprintf(out, "The tree holds at least %s: %d shards are not served, or are still counting.\n", formatUsage(s.Usage), s.MissingShards)
-	default:
+	} else {
 		fmt.Fprintf(out, "The tree holds %s.\n", formatUsage(s.Usage))
 	}
 }

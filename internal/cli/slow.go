@@ -32,7 +32,7 @@ through a mapping of a file that can change, a move between folders, and, while 
 same folder or file, a change of it, or a read if it is immutable. Nor is a long write delayed while another worker waits.
 No program's call is delayed by more than 2 s, so a job with many threads may stay above a very low limit. An import or an
 export keeps to any limit.
-Mounts keep to this by themselves, and those of release 0.3.0 do not. "shoal status" lists what is slowed.`,
+Mounts keep to this by themselves. "shoal status" lists what is slowed.`,
 		Example: `  shoal slow --user 2007 --host worker17 --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal slow --user 2007 --host worker17 --undo --dir /tmp/demo`,
 		Args: takes(""),

@@ -38,7 +38,7 @@ func topCommand() *cobra.Command {
 		Long: `Show the busiest jobs, nodes, clients and folders, until interrupted.
 
 A job is a user's program on one mount, unless --by adds jobs up in another way. The other columns then name the busiest
-part of each sum. The mounts count their jobs' calls, but those of release 0.3.0 do not.
+part of each sum. The mounts count their jobs' calls.
 
 The other tables show what reaches the nodes, and so nothing that a client answers from its cache.
 A node's load is its operations a second, counting each 16 KiB written or served as one.

@@ -16,5 +16,4 @@ That left a top of user and group 0 that others may not read. A squashing mount 
 
 `cli.TestRootRestartsASquashingMountWhoseTopOnlyRootMayRead` was the marked test. `mount.TestTheOpenForARestartListsNothingToASquashedRoot` guards the descriptor.
 
-**Still open** for such a top on a mount of 0.4.0, which refuses every open of it. The command then says to name another folder in the mount, or to send SIGUSR1.
-`mount.TestRootRestartsASquashingMountOfThePreviousReleaseWhoseTopOnlyRootMayRead` is marked as expected to fail.
+It stayed open for such a top on a mount of 0.4.0, which refuses every open of it. That is **closed** in 0.6.0, which serves no such mount. Its marked test went with that release.

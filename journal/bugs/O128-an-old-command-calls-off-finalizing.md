@@ -1,6 +1,6 @@
 # O128: a command of 0.4.0 calls off a scheduled finalizing
 
-**Open** only if the planner misses the epoch that an old command has written, or restarts just then.
+**Closed** in 0.6.0, which runs beside no release that drops a field of the schedule. The memory of the schedule, described below, went with its tests. `planner.TestAScheduleDoesNotOutlastTheJoinThatAnOldNodeWrites` covers what is left.
 
 **Found by** a tester, a model, on real processes. No release has it.
 
@@ -19,4 +19,4 @@ An object of its own for the schedule would close this. It was not built, since 
 **Cost.** One more epoch after such a command. That was not timed.
 
 **Tests.** `planner.TestAScheduleEndsWithAWayBackOfTheWholeCluster`, `simcluster.TestAnOldCommandCallsOffNoFinalizingOfTheOldestTree` and `TestAnUndoHoldsJustAfterAnOldCommand` were each seen to fail without their part of the fix. `simcluster.TestACommandOfThePreviousReleaseCallsOffNoFinalizing` replaces a test of the planner alone, whose input was just what a way back leaves.
-`TestOldCommandsInARowCallOffNoFinalizing` is marked as expected to fail.
+`TestOldCommandsInARowCallOffNoFinalizing` was marked as expected to fail.

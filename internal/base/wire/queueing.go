@@ -23,7 +23,7 @@ const (
 	// Reassurances come at random times, up to reassureEvery apart. A crowd's would otherwise all fall due together.
 	reassureEvery  = 4 * time.Second
 	firstZeroAfter = 20 * time.Millisecond
-	// impatientFor is how long a caller of the previous release is kept, which gives neither name, and would soon give up.
+	// impatientFor is how long a caller that gives neither name is kept, which would soon give up.
 	impatientFor = dialTimeout - time.Second
 )
 

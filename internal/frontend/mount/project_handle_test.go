@@ -11,7 +11,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -69,13 +68,6 @@ func TestAHandleOfTheTopOfAUsersMountOpensNoOtherFolder(t *testing.T) {
 	knownbug.Open(t, "Q13", "the vendor's top for the studio")
 	whole, vendor := withVendor(t, mount.RuleHandles)
 	wantEqual(t, "the vendor's top for the studio", whole.reopened(t, vendor.dir), whole.dir+"/reef")
-}
-
-// The commands of 0.4.0 take the root that the kernel lists for a path in the tree.
-func TestTheCommandsOfThePreviousReleaseFindAVendorsTop(t *testing.T) {
-	knownbug.Open(t, "Q25", "the root that the kernel lists")
-	_, vendor := withVendor(t)
-	wantEqual(t, "the root that the kernel lists", fusedev.TopMount(vendor.dir).Root, "/")
 }
 
 func TestAFileLeavesAProjectWithItsLastNameThere(t *testing.T) {

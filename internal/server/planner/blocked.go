@@ -33,7 +33,7 @@ func (p *plan) block(shard ident.Shard, segment *config.Segment) (Block, *config
 			answering++
 		}
 	}
-	// The owner's word covers broken links and hung disks. The count is known sooner, and also for an owner of 0.3.0.
+	// The owner's word covers broken links and hung disks. The count is known sooner.
 	if answering < config.CommitZones || status.Lapsed || status.Stalled || status.MustSkip || p.Stranded(shard) {
 		return CannotCommit, nil
 	}

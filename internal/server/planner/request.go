@@ -63,7 +63,7 @@ type Request struct {
 	Life ident.CacheID
 	// Repaired says that the names agreed with the inodes, in a check that began after this epoch.
 	Repaired ident.Epoch
-	// Unused keeps the place of a field that release 0.3.0 sends.
+	// Unused keeps the place of a field that is gone.
 	Unused ident.Epoch
 	// Claim names barred nodes whose machines Claimant is about to terminate. Release says that it has seen that finish.
 	Claim, Release []ident.NodeName
@@ -106,7 +106,7 @@ type Join struct {
 	Seen ident.Epoch
 	// CacheID is new, and is used if the file system awaits a life.
 	CacheID ident.CacheID
-	// Unused and UnusedToo keep the places of fields that release 0.3.0 sends.
+	// Unused and UnusedToo keep the places of fields that are gone.
 	Unused    ident.Epoch
 	UnusedToo []uint64
 	// Knows is the highest level that the joiner understands.
