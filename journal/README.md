@@ -15,6 +15,8 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [What testers found in the fixes of 0.4.0's bugs](testing-the-fixes.md). How often does a fix break something else, and how?
 - [What the fixes of 0.4.0's bugs cost together](cost-of-the-fixes.md). How much slower are a lone write and render night, and why?
 - [A wrong calendar](calendars.md). What does a jump do to each schedule, expiry and age?
+- [Which bugs stay open](open-bugs.md). Which are Shoal's own, and why no BPF program, no third witness and no fewer options?
+- [Slowness that is listed without a test](known-slowness.md). What was slow in 0.5.0, and how can it be seen?
 
 ## Ownership and the configuration
 

@@ -223,8 +223,14 @@ func TestGatewaysNeedTheirSettings(t *testing.T) {
 	}
 }
 
-func TestAppendsThroughAGatewayKeepAWorkers(t *testing.T) {
-	knownbug.Open(t, "H11", errLost.Error())
+// wantProtocolsFault is for what the manual says that a protocol cannot promise. If that changes, so must the manual.
+func wantProtocolsFault(t *testing.T, got, want error) {
+	if t.Helper(); !errors.Is(got, want) {
+		t.Errorf("got %v, where the manual says %q", got, want)
+	}
+}
+
+func TestAnAppendOverSMBOverwritesAWorkers(t *testing.T) {
 	s := newStudio(t)
 	must(t, s.worker.write("log", ""))
 	artist, worker := s.smb.open(t, "log", os.O_WRONLY|os.O_APPEND), s.worker.open(t, "log", os.O_WRONLY|os.O_APPEND)
@@ -232,11 +238,10 @@ func TestAppendsThroughAGatewayKeepAWorkers(t *testing.T) {
 		_, err := fmt.Fprint(f, i)
 		must(t, err)
 	}
-	must(t, s.worker.holds("log", "012"))
+	wantProtocolsFault(t, s.worker.holds("log", "012"), errLost)
 }
 
-func TestADescriptorKeepsItsFileWhenSMBReconnects(t *testing.T) {
-	knownbug.Open(t, "H14", errLost.Error())
+func TestADescriptorFollowsItsNameWhenSMBReconnects(t *testing.T) {
 	s := newStudio(t)
 	must(t, s.worker.write("rock", "old"))
 	old := s.smb.open(t, "rock", os.O_RDWR)
@@ -244,27 +249,24 @@ func TestADescriptorKeepsItsFileWhenSMBReconnects(t *testing.T) {
 	s.samba.hangUp()
 	_, err := old.WriteString("OLD")
 	t.Log("the write gave", err)
-	must(t, s.worker.holds("rock", "new"))
+	wantProtocolsFault(t, s.worker.holds("rock", "new"), errLost)
 }
 
-func TestANewOpenOverSMBSeesARepublishedFileThatIsStillOpen(t *testing.T) {
-	knownbug.Open(t, "H16", errStale.Error())
+func TestANewOpenOverSMBGetsAReplacedFileThatIsStillOpen(t *testing.T) {
 	s := newStudio(t)
 	must(t, s.worker.write("rock", "old"))
 	s.smb.open(t, "rock", os.O_RDONLY)
 	must(t, s.worker.publish("rock", "new"))
-	must(t, s.allRead("rock", "new"))
+	wantProtocolsFault(t, s.allRead("rock", "new"), errStale)
 }
 
-func TestAFileThatIsOpenForWritingOverNFSShowsAWorkersWrite(t *testing.T) {
-	knownbug.Open(t, "H17", errStale.Error())
+func TestAFileThatIsOpenForWritingOverNFSMissesAWorkersWrite(t *testing.T) {
 	s := newStudio(t)
 	must(t, errors.Join(s.worker.write("scene", newTexture()), os.Chmod(s.worker.path("scene"), 0o666)))
-	must(t, passTile(s.worker.open(t, "scene", os.O_RDWR), s.nfs.open(t, "scene", os.O_RDWR), func() error { return nil }))
+	wantProtocolsFault(t, passTile(s.worker.open(t, "scene", os.O_RDWR), s.nfs.open(t, "scene", os.O_RDWR), func() error { return nil }), errStale)
 }
 
-func TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt(t *testing.T) {
-	knownbug.Open(t, "H20", errLost.Error())
+func TestALockOverSMBEndsUnreportedAtAReconnect(t *testing.T) {
 	s := newStudio(t)
 	must(t, s.worker.write("counter", "0"))
 	holder, rival := s.smb.open(t, "counter", os.O_RDWR), s.worker.open(t, "counter", os.O_RDWR)
@@ -275,7 +277,7 @@ func TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt(t *testing.T) {
 	must(t, errors.Join(err, lockByte(rival, unix.F_UNLCK, 0)))
 	_, err = holder.WriteString("A")
 	t.Log("the write gave", err)
-	must(t, s.worker.holds("counter", "W"))
+	wantProtocolsFault(t, s.worker.holds("counter", "W"), errLost)
 }
 
 func TestAShellOverSMBAppendsThroughALink(t *testing.T) {

@@ -114,8 +114,7 @@ func TestSambaPublishesNoUnfinishedCopyAsItStops(t *testing.T) {
 	})
 }
 
-func TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted(t *testing.T) {
-	knownbug.Open(t, "F22", "the unfinished copy is immutable")
+func TestGaneshaClosesTheUnfinishedCopyOfAWorkstationThatHasRebooted(t *testing.T) {
 	need(t, "ganesha.nfsd")
 	m, mount, published := withPublishing(t)
 	m.startGanesha(mount)
@@ -124,8 +123,8 @@ func TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted(t *testin
 	again, err := artist.call(xdr(opSetClient, [8]byte{1}, "workstation", 0, "tcp", "127.0.0.1.0.0", 0))
 	must(t, err)
 	_, err = artist.call(xdr(opConfirmClient, again))
-	if must(t, err); published.becomesImmutable("half", 2*time.Minute) {
-		t.Error("the unfinished copy is immutable")
+	if must(t, err); !published.becomesImmutable("half", 2*time.Minute) {
+		t.Error("the unfinished copy stays mutable, where the manual says that it is published")
 	}
 }
 

@@ -350,23 +350,20 @@ func TestSambaListsTheNewTimeOfAnOpenFile(t *testing.T) {
 	}
 }
 
-func TestSambaGivesAHandleTheNewTimeOfAnOpenFile(t *testing.T) {
-	if !isSambaNew(t) {
-		knownbug.Open(t, "H4", errStale.Error())
-	}
+func TestOnlyANewSambaGivesAHandleTheNewTimeOfAnOpenFile(t *testing.T) {
 	worker, artist := withSamba(t)
 	want := touchUnderViewer(t, worker, artist)
-	if got := artist.open("skin", smbRead).modified(); !got.Equal(want) {
-		t.Errorf("%v: got %v, want %v", errStale, got, want)
+	if got := artist.open("skin", smbRead).modified(); got.Equal(want) != isSambaNew(t) {
+		t.Errorf("the time is %v after a change to %v, which the manual says that only a new Samba shows", got, want)
 	}
 }
 
-func TestAnExclusiveLockOnAReadOnlyHandleBindsAWorker(t *testing.T) {
-	knownbug.Open(t, "H9", errUnbound.Error())
+func TestAnExclusiveLockOnAReadOnlyHandleCountsAsShared(t *testing.T) {
 	worker, artist := withSamba(t)
 	must(t, worker.write("shot", "data"))
 	must(t, artist.open("shot", smbRead).lock(smbExclusive))
-	if lockByte(worker.open(t, "shot", os.O_RDONLY), unix.F_RDLCK, 0) == nil {
+	rival := worker.open(t, "shot", os.O_RDWR)
+	if must(t, lockByte(rival, unix.F_RDLCK, 0)); lockByte(rival, unix.F_WRLCK, 0) == nil {
 		t.Error(errUnbound)
 	}
 }

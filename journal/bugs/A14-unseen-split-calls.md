@@ -1,4 +1,4 @@
-# An asynchronous or unseen call of over 256 pages or parts can tear (open)
+# An asynchronous or unseen call of over 256 pages or parts can tear
 
 **Found by** the review of the design, a model.
 
@@ -20,4 +20,6 @@ It is the whole machine's setting, and lets every FUSE server there ask for as m
 This ran in an emulated guest with Linux 7.3. With the limit at 256, the marked test tore within two changes in three runs of four. With the package's setting, none of 90 changes tore in seven runs.
 An eighth run timed out while other tests had the guest's processors, and the mount said that a node did not answer. The cause was not proven. Only an unaligned write was tried, and no read or vector.
 
-**Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `mount.TestAWriteThroughIOUringThatTheKernelSplitsIsOneStep` is marked as expected to fail. `TestAnUnalignedWriteThroughIOUringIsOneStepWithLargeRequests` runs where the limit has been raised. The way round is aligned buffers, and at most 256 pages in a call.
+**Test.** `mount.TestAnUnalignedWriteFromOutsideThePIDNamespaceIsOneStep`. `TestAnUnalignedWriteThroughIOUringIsOneStepWithLargeRequests` runs where the limit has been raised. The way round is aligned buffers, and at most 256 pages in a call.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. Ext4 tore 13% of reads of 1 MiB that raced a write, and 9% with `O_DIRECT`. The unbuilt design, which writes the whole call from the ring's buffer, is ruled out by [U1](U1-unseen-read-into-a-mapping.md)'s third: a program may clear the ring's entry once it is submitted, and a wrong match would store another call's bytes. The marked test showed the tear only by luck, and is deleted.

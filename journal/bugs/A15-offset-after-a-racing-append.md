@@ -46,3 +46,5 @@ A fixer, a model, built it for opens with `O_WRONLY` and `O_APPEND`, on Linux 7.
 - Two mounts that appended in loops stalled, and the runs were given up after up to 94 s. The cause was not found, and may lie in the trial's own code.
 
 Bytes in the wrong place are worse than a wrong offset, so it was not kept. It also could not serve `O_RDWR`, whose reads would go through the backing file too.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. By `fuse_direct_write_iter`, no reply can move the offset.

@@ -21,3 +21,5 @@
 **Cost.** Such a truncation waits for one call of each other mount's own. One of a file that is mapped for writing takes two more commits, to end the lease and to get the next.
 
 **By default** [writable shared mappings are refused](../mappings.md), so no mount holds a write lease for stores, and what remains needs `--writable-mappings` on one of the two mounts. By reasoning, the 250 ms for which a truncation waits can still run out on a mount that is starved of processors.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. Only deleting `--writable-mappings` would end it, and that was turned down.

@@ -1,6 +1,6 @@
 # F22: a gateway's restart published a half-copied file
 
-**Open** only for a copy that its workstation breaks off.
+**Not fixed** for a copy that its workstation breaks off.
 
 **Found by** a tester, a model.
 
@@ -24,4 +24,6 @@ A default that refused a gateway's new read-only files would stop every `cp` of 
 Ganesha 4.3 refuses a new open for writing of a read-only file, even to its owner. So a client that must open its file again after a restart gets EACCES ([H33](H33-ganesha-refuses-an-owners-reopening.md)).
 
 **Tests.** `packaging.TestGaneshaPublishesNoUnfinishedCopyAsItStops` and `TestSambaPublishesNoUnfinishedCopyAsItStops` run the real servers. They replace a marked test in which a plain close stood for the gateway's, and which no fix could have passed. Like that one, they go on writing for half a minute, here through the restarted server. Both fail without the fix.
-`TestGaneshaPublishesNoUnfinishedCopyOfAWorkstationThatHasRebooted` is marked as expected to fail.
+`TestGaneshaClosesTheUnfinishedCopyOfAWorkstationThatHasRebooted` pins what is left.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. A killed `cp` left a read-only stump on ext4 too, and its retry got EACCES. Nothing that was acknowledged is lost.

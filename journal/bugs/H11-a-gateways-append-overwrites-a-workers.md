@@ -6,7 +6,7 @@
 
 **Cause.** Both clients send an append as a write at the size that they last saw. NFS has no append at all.
 
-**It is open.** The mount gets the same call as for an overwrite. With `noalignwrite`, appends over NFS that take turns are right, and only a race is left. Over SMB it takes no race. The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25.
+**It is not fixed.** The mount gets the same call as for an overwrite. With `noalignwrite`, appends over NFS that take turns are right, and only a race is left. Over SMB it takes no race. The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25.
 
 A trace of Samba 4.25 showed no sign of an append. With and without `O_APPEND` at the client, Samba made the same `openat` and the same `pwrite64` at offset 1. By `smbd/open.c` it would append for a client that asked for the right to append alone, which Linux 6.12 does not do.
 
@@ -23,4 +23,6 @@ So it tore a file that is whole today, and still lost lines. To watch a handle t
 
 The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports.
 
-**Test.** `packaging.TestAppendsThroughAGatewayKeepAWorkers`. It is marked, and needs Linux's clients, so CI skips it.
+**Test.** `packaging.TestAnAppendOverSMBOverwritesAWorkers`. It pins this, and needs Linux's clients, so CI skips it.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. With Samba 4.17 or the kernel's NFS server over ext4, 198 of 200 lines were lost over SMB, and 58 over NFS.

@@ -6,7 +6,7 @@
 
 **Cause.** Linux opens the name again, and does not check that it is the same file before it writes (`cifs_reopen_file`).
 
-**It is open.** The gateway sees an ordinary open and write. The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25. Both releases refuse `persistenthandles` with the packaged settings.
+**It is not fixed.** The gateway sees an ordinary open and write. The mount options `nolease` with `closetimeo=0`, `resilienthandles` and `posix` changed nothing, with Samba 4.17 where it accepts them, and with 4.25. Both releases refuse `persistenthandles` with the packaged settings.
 
 Samba 4.25 can be made to offer persistent handles all the same, with `persistent handles = yes` and `smb3 share cap:CONTINUOUS AVAILABILITY = yes`. Linux then mounted with `persistenthandles`, and its write still landed in the worker's file.
 No default can refuse just this use, since the reopening looks like any other open.
@@ -16,4 +16,6 @@ The client tries again for as long as the descriptor lives, and never says that 
 
 The test fails in the same way with the client of Linux 7.3.11, the newest in Debian 13's backports.
 
-**Test.** `packaging.TestADescriptorKeepsItsFileWhenSMBReconnects`. It is marked, and needs Linux's clients, so CI skips it.
+**Test.** `packaging.TestADescriptorFollowsItsNameWhenSMBReconnects`. It pins this, and needs Linux's clients, so CI skips it.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. Samba over ext4 did the same, since Linux reopens by name.

@@ -6,7 +6,7 @@
 
 **Cause.** The lock ends with the process. Linux opens the file again, and carries on.
 
-**It is open.** The mount cannot tell the new connection's write from that of a client which never had a lock. Samba 4.17 and 4.25 refuse `persistenthandles` with the packaged settings. By `smbd/durable.c`, a handle with a lock is durable only with `posix locking = no`, under which no lock binds a worker.
+**It is not fixed.** The mount cannot tell the new connection's write from that of a client which never had a lock. Samba 4.17 and 4.25 refuse `persistenthandles` with the packaged settings. By `smbd/durable.c`, a handle with a lock is durable only with `posix locking = no`, under which no lock binds a worker.
 
 With persistent handles forced on, as for [H14](H14-an-smb-descriptor-changes-its-file.md), the lock bound a worker again once the client had reconnected. But it ends with Samba's process. With Samba 4.25.4 on ext4 and Linux 6.12, a waiting rival got the lock in that gap and wrote, and the client's next write undid that with no error.
 
@@ -14,4 +14,6 @@ The test fails in the same way with the client of Linux 7.3.11, the newest in De
 
 Refusing the first reopening failed as it did for H14. One write returned 0, the next gave EIO, and the third undid the worker's.
 
-**Test.** `packaging.TestALockOverSMBIsNotRegainedAfterARivalHasUsedIt`. It is marked, and needs Linux's clients, so CI skips it.
+**Test.** `packaging.TestALockOverSMBEndsUnreportedAtAReconnect`. It pins this, and needs Linux's clients, so CI skips it.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. Samba over ext4 did the same.

@@ -6,7 +6,7 @@
 
 **Cause.** `fcntl` refuses an exclusive lock on a read-only descriptor, so `map_posix_lock_type` asks for a shared one.
 
-**It is open.** The mount gets the same call as for a shared lock. These attempts were made with Samba 4.25.4.
+**It is not fixed.** The mount gets the same call as for a shared lock. These attempts were made with Samba 4.25.4.
 
 | attempt | outcome |
 | --- | --- |
@@ -16,4 +16,6 @@
 | A newer release | 4.22 and 4.25 do the same. |
 | A default that refuses locks on read-only handles | Reasoned. It would refuse the same readers as the second row, and on one gateway too. |
 
-**Test.** `packaging.TestAnExclusiveLockOnAReadOnlyHandleBindsAWorker` is marked.
+**Test.** `packaging.TestAnExclusiveLockOnAReadOnlyHandleCountsAsShared` pins that.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. Samba over ext4 asked for a shared lock too.

@@ -54,4 +54,4 @@ A snapshot before each deletion was passed over, since the loss would stay silen
 **Its cost.** Most moves of a living tree now need the flag for their last pass. A copy of 0.5.0 takes two more changes for each folder, once. So does each pass from a file system that numbers its folders anew.
 A few files that have left the very folder which was copied are still deleted from the copy. That is the option's purpose, and `rsync --delete` does so in every case above.
 
-**Its tests** are the first four of `unmounted_test.go`. Three were seen to fail without the fix, and the fourth shows that ordinary removals need no flag. The other tests and the seeds give the flag, so that they still try the earlier guards.
+**Its tests** are the first four of `unmounted_test.go`. Each was seen to fail without the fix, and the fourth also shows that ordinary removals need no flag. The other tests and the seeds give the flag, so that they still try the earlier guards.

@@ -14,4 +14,6 @@ To probe every folder would cost a repeat three changes for each, where now it c
 
 **What no probe reaches.** A file system that answers the look-up of a new name from an old listing, or that puts off an export's create, hides the probe too. Nothing is then left to compare, and the reference page says so. sshfs does neither.
 
+**With sshfs itself,** five nestings ran behind a cache of an hour. With 0.5.0 an export into its own source changed that, and with the fix all five were refused and left it whole.
+
 **Tests.** `mount.TestAnImportFindsANestingBehindAnOldListing` and `TestATransferSparesItsSourceHoweverOldAGatewaysCachesAre` were seen to fail without the fix. The second also fails with only the first fix.

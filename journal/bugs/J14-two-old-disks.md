@@ -40,3 +40,5 @@ With one zone down, every write would also wait for a PUT. We did not keep it.
 **Tests.** `simulation.TestDisksThatGoBackBySecondsStopTheShard`, which also runs without the rule. So does `simulation.TestAClientThatOutlivesOldDisksStopsTheShard`. `simulation.TestASuccessorOfAClientThatOutlivesOldDisksStopsTheShard` runs with and without the inherited positions. The simulator's clients outlive its power cuts, so a false alarm would strand a shard and fail the seed. Its seeds end by putting two zones' disks back. `journal.TestOldCopiesOfBothHoldersDisksAreNoticed` shows what is left, and is marked as expected to fail.
 
 **Cost.** Watermarks that cannot be read hold those takeovers up until they can, or until an operator deletes the object. After a power cut each node reads the watermarks once, within the 3 s for which its takeovers wait out leases anyway. Each shard's report and series have one more field, of about 20 bytes. After a power cut each client makes one more small call to each shard that it had used.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. A second reading found that the proof holds. Only a third witness would help, and it was turned down.

@@ -26,3 +26,5 @@ and a late `rmdir` or a folder's rename takes no notice of work inside the folde
 `simulation.TestCallsThatAreOverNeedTheirRules` has a dead client's write, removal and rename arrive after a rerun's change, also across shards and after a move, with and without the rule.
 
 **Cost.** A change that another client's has overtaken takes one more round trip, and is planned twice. So does each rename of a file across shards, and each removal of a file that lies in another shard than its name. Each shard has 127 places for these notes, so unrelated changes sometimes pay too. This was reasoned, and not timed.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. No process is left that could hold the call. A write to a soft NFS mount also failed, and then landed. The packaged mounts are not affected.

@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **With [backing files](../mappings.md)** mappings are not affected. Nobody sees a backing file's size, so the keeper raises it whenever the server is late. `mount.TestAServerThatIsLateButRunsLeavesNoBackedMappingStale` shows that. The marked test runs without them.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. It needs a starved mount, and the unbuilt count of raises would give wrong sizes. NFS gave SIGBUS too.

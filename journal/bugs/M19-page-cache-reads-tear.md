@@ -20,6 +20,8 @@
 
 The first is what users have by leaving the option off, so it only takes OpenVDB from those who chose it. With the second, one `tail -f` on such a mount fails the jobs that write that log, on any worker.
 
-**Test.** `mount.TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded`. `mount.TestAReadThroughThePageCacheSeesOneVersion` leaves backing files out, shows what remains, and is marked as expected to fail. The way round is to leave the option off, or to publish files by rename.
+**Test.** `mount.TestThePageCacheOptionTearsNoReadWhereItIsNotNeeded`. The way round is to leave the option off, or to publish files by rename.
 
 **Cost.** A mount that had the option on a newer kernel loses what it gained: by the earlier measurements, a warm tile of 10 KB takes 24 to 30 µs where it took 3, and twenty starts of Node.js 2.3 s where they took 0.9.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. Ext4 tore 20% of reads of 4 KiB that raced a write. The marked test showed the tear only by luck, and is deleted.

@@ -18,3 +18,5 @@ The mount now lowers the backing file's size whenever it takes a lease on a size
 By its source, NFS does the same: `nfs_vmtruncate` calls `truncate_pagecache` for its own truncation, and another client's only reaches `invalidate_inode_pages2`, which spares private copies. POSIX leaves it open whether a private mapping shows later changes of its file.
 
 **Tests.** `mount.TestATruncationDiscardsAChangedPrivatePage` and `mount.TestAnotherMountsTruncationDiscardsAChangedPrivatePage`. `mount.TestATruncationThatAMountMissesDiscardsAChangedPrivatePage` is marked.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The kernel spares private pages, and NFS kept the page too.

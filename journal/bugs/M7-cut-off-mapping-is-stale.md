@@ -48,3 +48,5 @@ It is still a race, and a mount without root has no real-time priority. A drop t
 **Cost.** A lapse takes processors from the jobs while it drops. A job that keeps using more than the bound fills its pages again and again; immutable files do not count. Neither was measured.
 
 **Test.** `mount.TestPagesPastWhatALapseCouldDropAreDroppedEarly` shows the bound. `TestALapseDropsPagesThoughJobsHaveAllTheProcessors` holds back every drop at an ordinary priority, and fails without the priority or the sweep.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. On NFS a mapping showed old bytes with no fault at all. Of the two ideas above, the retries were then held back, and gained little. To bar faults during a truncation would have them hold pages for which its end waits, and could only narrow the case of `--writable-mappings`. Whatever is built, the drop stays a race.

@@ -29,3 +29,5 @@ Lock a file in the folder, which also binds other mounts.
 
 ## Test
 `TestAFolderThatIsEnteredJustAfterItsMoveKeepsItsLock`, which is expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. Both unbuilt ideas only narrow the window, by the proof above, and the lock would still bind no other mount. The one whole fix is a BPF program, which was turned down.

@@ -31,3 +31,5 @@ The path still lags for two renames that cross, on a mount that is frozen or cut
 
 ## Tests
 `mount.TestGetcwdFollowsAnotherMountsMoveAtOnce`, `TestGetcwdFollowsTheGoClientsMoveAtOnce` and `TestTwoMountsCanEachMoveAFolderThatTheOtherIsIn`. `TestGetcwdFollowsAMoveWhileItsMountIsFrozen` and `TestGetcwdFollowsTheMoveOfAFolderThatHasLongBeenIdle` are expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The kernel answers without asking, and NFS was stale too.

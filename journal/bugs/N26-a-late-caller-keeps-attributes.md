@@ -31,3 +31,5 @@ Each `stat`, `fstat` or `open` of a file takes one more request, and so does eac
 
 ## A failure that was seen once
 With this change, and twenty tests at once in one process, `TestUnbackedPagesGoBeforeTheirLeaseOnlyByTheRule` once got EBUSY from its `umount`. Four later runs passed. A child that another test had forked may have held the descriptor, but that is not proven.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The kernel answers without asking, and NFS was stale too.

@@ -31,3 +31,5 @@ That trades a rare wrong answer for a commoner one, and would also shut out a ga
 
 ## Tests
 `TestAReplacedFilesHandleIsStaleOnAnotherMountAtOnce`, with a twin that leaves the rule out, and `TestAHandleLastsUntilItsFilesLastNameIsRemoved`. `TestAReplacedFilesHandleIsStaleForAnUnseenCaller` is expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. Ext4 also opened a removed file that was held. Refusing callers outside the mount's PID namespace was turned down.

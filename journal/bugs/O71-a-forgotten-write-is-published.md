@@ -46,7 +46,7 @@ On real processes a flush came between a file's two writes, the mount ended, and
 
 A tester, a model, found two gaps in that. A `chmod a-w` did not publish a barred file, and nothing made up for it once the writer had lifted the bar. And a clone from a snapshot that was taken after the salvage was not barred.
 Both are fixed, with `fsck.TestAReadOnlyFileIsPublishedOnceItsWriterHasSaidThatItIsWhole` and `TestTheCloneOfAHalfWrittenFileIsBarredOnlyFromASnapshotAfterTheSalvage`.
-Another found that such a clone was still not barred if a mount of 0.4.0 had been making the file in a folder for publishing. That is fixed (`TestTheSnapshotCloneOfAFileThatItsMakerLeftOpenIsBarred`, seen to fail before). [O132](O132-a-lost-close-bars-a-new-published-file.md) is open.
+Another found that such a clone was still not barred if a mount of 0.4.0 had been making the file in a folder for publishing. That is fixed (`TestTheSnapshotCloneOfAFileThatItsMakerLeftOpenIsBarred`, seen to fail before). [O132](O132-a-lost-close-bars-a-new-published-file.md) is fixed too.
 
 **Cost.** The last close of a written file takes one more call and one more record, for which no program waits. So `mount.TestCommonCallsCostNoMoreThanTheyDid` counts two round trips and two commits for a create and close, where it counted one of each. That was not timed. An inode has one more field. A client asks every 20 s on each shard where it has a written file open.
 A whole file stays barred after a salvage if its writer died before it had told of the close, or was a Go program that exited without `FS.Close`. `truncate -s +0` accepts it.
@@ -60,3 +60,5 @@ A whole file stays barred after a salvage if its writer died before it had told 
 **Tests.** `fsck.TestAClosedFileIsRememberedHoweverManyOthersAreWritten`, `TestNobodyPublishesAFileInWhichASalvageUndidAWrite` and `TestNobodyPublishesAFileWhoseWriterHasToldOfALostWrite` are for the fix, as is `TestNobodyPublishesAFileThatWasUnclosedAtASalvage`.
 `client.TestNobodyPublishesAFileThatACheckpointHasCaughtHalfWritten` and `mount.TestAnotherWorkerPublishesNoFileThatACheckpointHasCaughtHalfWritten` are for the promise. `client.TestAWholeFileCanBePublishedThoughASalvageHasLostItsClose` and `TestAClientThatEndsLeavesNoFileBarredByALaterSalvage` show that it bars no whole file of a living writer.
 `TestNobodyPublishesAFileWhoseWriterIsGone` is marked as expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. A second reading found that the proof holds. An inode that listed all its writers would narrow it only for two workers that write one file at once. It would know nothing of a write that no checkpoint has, and every dead writer would stay in the row and bar the file at the next salvage.

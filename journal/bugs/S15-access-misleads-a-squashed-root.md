@@ -32,3 +32,5 @@ Try the open, or run the job as another user.
 
 ## Cost
 On a squashing mount, each of root's look-ups and requests for attributes reads one file in `/proc`. A path takes one more request for each folder in it that not everybody may search.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The `open` is refused, and the fixes that were built made paths at least five times slower.

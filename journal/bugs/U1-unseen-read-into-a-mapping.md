@@ -32,3 +32,5 @@ It was not kept. The last row ends only with the fourth design's refusal of ever
 **Test.** `mount.TestAnAsynchronousReadIntoAMappingKeepsItsBytes`, marked as expected to fail. The way round is to read into ordinary memory, and copy.
 
 **By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. Six designs failed to narrow it. Only deleting `--writable-mappings` would end it, and that was turned down.

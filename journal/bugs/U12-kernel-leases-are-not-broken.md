@@ -23,3 +23,5 @@ It has not been built into the mount, and would share the loader, the licence an
 
 ## Test
 `TestAKernelLeaseIsBrokenByAnotherMountsWrite`, which is expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The one fix is a BPF program, which was turned down. The packaged Samba and Ganesha take no leases.

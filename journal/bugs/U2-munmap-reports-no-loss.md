@@ -19,3 +19,5 @@ Nor can the mount end the job at the lapse. Another worker read two of the files
 **Test.** `mount.TestUnmappingAfterACloseConfirmsNoLostStore`, marked as expected to fail. The way round is `msync` before `munmap`.
 
 **By default** what remains cannot happen, since [writable shared mappings are refused](../mappings.md). It needs `--writable-mappings`, which its test gives.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. A failed ext4 also let `munmap` succeed. Only deleting `--writable-mappings` would end it, and that was turned down.

@@ -29,3 +29,5 @@ This does not take the old bytes back. A job sees no error if it ends first, or 
 A mount could log that it has pages of a file, and the owner could refuse changes while that mount is silent. This was reasoned, and not built.
 To the owner, a frozen mount under a running job and a machine that has lost its power are the same silence. So any time after which it lets a writer in leaves this bug, and with no such time
 every dead worker bars its mapped files until an operator acts. Workers die far more often than both processes of a mount freeze.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. Only a running mount can drop pages, and on NFS a mapping showed old bytes with no fault at all. To refuse changes while a mapper is silent would let one dead worker stop every writer.

@@ -45,3 +45,5 @@ Lock a file in the folder.
 
 ## Test
 `TestALockOnAFolderBindsOtherMounts`, which is expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. NFS granted both locks too. The one fix is a BPF program, which was turned down.

@@ -32,3 +32,5 @@ At first that killed sound programs: a tester, a model, saw 12 die in 264 instal
 **Test.** `mount.TestAProgramThatRunsOnAnotherMountCannotBeOverwritten` and `mount.TestAProgramIsProtectedAfterScalingAndFailover`. `TestAProgramThatIsOpenForWritingOnAnotherMountCannotBeStarted` and `TestARunningProgramThatHasLostItsXBitsCannotBeOverwritten` cover the other order. `TestAProgramThatRunsOnAFrozenMountCannotBeOverwritten` shows what remains, and is marked as expected to fail. `TestAProgramIsProtectedFromTheFirstWriterAfterAFailover` shows the failover case on request.
 
 **Cost.** Five methods, of which three need level 5. A mount's first start of a program takes three round trips. Each open for writing of a file that exists takes one, which also waits for the mounts that have run it since the last such open. So does the create of an executable file. None takes a commit. These were counted, and not timed.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. An exact refusal would let one dead worker stop every build. NFS gave no protection at all.

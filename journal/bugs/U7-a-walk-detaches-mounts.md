@@ -47,3 +47,5 @@ Mount scratch space outside the tree, or below folders that are not renamed whil
 `TestAWalkThroughAFoldersOldNameLeavesItsMounts` has a caller that holds the lock, and is expected to fail. It stages both orders of the walk's answer and the entry's move.
 At first it staged only the one in which the entry has moved, and so passed under Linux 7.3, where the unstaged race still lost 12 mounts of 15.
 The other order needs only `d_invalidate`, which NFS meets in the same way.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The kernel detaches the mounts, and did so on NFS too.

@@ -48,3 +48,5 @@ The last two rows differ only by one GETXATTR before those, which any program ma
 `TestRootsUnseenFallocateKeepsTheSetIDBits` and `TestAnUnseenChownThatIsRefusedKeepsCapabilities` are marked as expected to fail.
 
 A tester, a model, then found that the refusal also meets an unseen caller that has `CAP_FOWNER`, whom a disk lets through. A request does not carry that capability, so we tried no fix. `TestAnUnseenChownWithCapFownerSucceeds` is marked as expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. Only refusing callers outside the mount's PID namespace would end most of it, and that was turned down.

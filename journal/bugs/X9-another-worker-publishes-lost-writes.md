@@ -1,6 +1,6 @@
 # X9: another worker can publish a file that has lost unsaved writes
 
-**Open** only while the writer has not come back.
+**Not fixed** while the writer has not come back.
 
 **Found by** a reviewer of the documents, a model.
 
@@ -19,4 +19,6 @@ Another found that `chmod a-w` still made a marked file immutable, so that it co
 **What is left, and why.** While a worker is silent, the owner has had the same messages from it whether it has unsaved writes or none. So it must refuse both files or neither.
 Refusing both would make the rerun of every dead worker's job fail as it moves the old log aside. Such a file has never been closed, and on any mount a rename of that can publish a part.
 
-**Tests.** `fsclient.TestNobodyPublishesAFileWhoseWriterHasLostAnUnsavedWrite` is for the fix. `mount.TestNoOtherWorkerPublishesAFileThatHasLostUnsavedWrites` is marked as expected to fail.
+**Tests.** `fsclient.TestNobodyPublishesAFileWhoseWriterHasLostAnUnsavedWrite` is for the fix. `mount.TestAnotherWorkerCanRenameTheUnclosedFileOfASilentSaver` pins what is left.
+
+**[The ruling](../open-bugs.md).** It is not fixed, and the docs now give it as behaviour. Anybody can rename a dead writer's unclosed file on a disk too. That was reasoned.

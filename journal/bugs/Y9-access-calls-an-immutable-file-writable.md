@@ -17,3 +17,5 @@ To hide the write bits would falsify `stat` and every copy, and would not stop r
 **Cost.** Each request for an immutable inode's name or attributes reads one file in `/proc`. That was not timed.
 
 **Tests.** `mount.TestAccessCallsNothingImmutableInAMutableFolderWritable`, seen to fail without the fix. `TestAccessCallsNoFileInAnImmutableFolderWritable` is expected to fail.
+
+**[The ruling](../open-bugs.md).** It stays listed, and no fix is left to try. The `open` is refused, and the fix that was built made failed look-ups over twenty times slower.

@@ -14,7 +14,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // closeFully returns once the mount has taken up the close, which frees the lock. A publication follows a moment later.
@@ -116,17 +115,6 @@ func TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease(t *test
 	must(t, errors.Join(made.Chmod(0o444), c.Fault(ctx, devcluster.Kill, "nodes"), c.Fault(ctx, devcluster.Start, "nodes")))
 	a.stat("published/wood")
 	shoal("immutable", "/published", "--when-read-only")
-	add(t, made, "second half")
-}
-
-func TestAChmodOnAMountOfTheOldestReleaseDoesNotPublishAnOpenFile(t *testing.T) {
-	knownbug.OnRequest(t, "F24") // It builds that release.
-	needRoot(t)
-	a, _ := twoMounts(t)
-	a.makeImmutable(".", "--when-read-only")
-	made := a.mountedBy(t, cluster, level.Oldest).open("wood", os.O_WRONLY|os.O_CREATE)
-	add(t, made, "first half")
-	must(t, made.Chmod(0o444))
 	add(t, made, "second half")
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // withVendor returns a mount of the whole tree, and one of a project in it.
@@ -64,10 +63,9 @@ func TestAHandleOfAProjectsTopOpensNoOtherFolder(t *testing.T) {
 	}
 }
 
-func TestAHandleOfTheTopOfAUsersMountOpensNoOtherFolder(t *testing.T) {
-	knownbug.Open(t, "Q13", "the vendor's top for the studio")
+func TestAHandleOfTheTopOfAUsersMountOpensTheTopOfAnyMount(t *testing.T) {
 	whole, vendor := withVendor(t, mount.RuleHandles)
-	wantEqual(t, "the vendor's top for the studio", whole.reopened(t, vendor.dir), whole.dir+"/reef")
+	wantEqual(t, "the vendor's top for the studio", whole.reopened(t, vendor.dir), whole.dir)
 }
 
 func TestAFileLeavesAProjectWithItsLastNameThere(t *testing.T) {

@@ -56,14 +56,22 @@ func TestOnlyTheNamedFailureIsAccepted(t *testing.T) {
 	}
 }
 
-// idsIn returns the ids that a pattern finds in a page, with commas between them.
-func idsIn(t *testing.T, page, pattern string) map[string]bool {
+func readPage(t *testing.T, page string) string {
 	text, err := os.ReadFile("../../../" + page)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return string(text)
+}
+
+const knownIssuesPage = "docs/reference/known-issues.md"
+
+var heading = regexp.MustCompile(`(?m)^### ([^:]*): (.*)`)
+
+// knownIssues returns the ids in the headings.
+func knownIssues(t *testing.T) map[string]bool {
 	ids := map[string]bool{}
-	for _, row := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
+	for _, row := range heading.FindAllStringSubmatch(readPage(t, knownIssuesPage), -1) {
 		for id := range strings.SplitSeq(row[1], ", ") {
 			ids[id] = true
 		}
@@ -71,14 +79,27 @@ func idsIn(t *testing.T, page, pattern string) map[string]bool {
 	return ids
 }
 
-func knownIssues(t *testing.T) map[string]bool {
-	return idsIn(t, "docs/reference/known-issues.md", `(?m)^### ([^:]*):`)
-}
-
 func TestEachKnownIssueHasItsLineInTheReadme(t *testing.T) {
-	listed, lines := knownIssues(t), idsIn(t, "README.md", `(?m)^- \[([\w, ]+)\]\(docs/reference/known-issues\.md#`)
-	if !maps.Equal(listed, lines) {
-		t.Errorf("the known issues list %v, and the README %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(lines)))
+	readme, punctuation := readPage(t, "README.md"), regexp.MustCompile(`[^\w -]`)
+	link := func(title string) string {
+		return "(" + knownIssuesPage + "#" + strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(title), ""), " ", "-") + ")"
+	}
+	var want []string
+	for _, section := range strings.Split(readPage(t, knownIssuesPage), "\n## ")[1:] {
+		title, _, _ := strings.Cut(section, "\n")
+		if title != "Lost data" && title != "Wrong answers" {
+			if !strings.Contains(readme, link(title)) {
+				t.Errorf("the README lacks the link %s", link(title))
+			}
+			continue
+		}
+		for _, row := range heading.FindAllStringSubmatch(section, -1) {
+			want = append(want, "- ["+row[1]+"]"+link(row[1]+": "+row[2])+": "+row[2]+".")
+		}
+	}
+	got := regexp.MustCompile(`(?m)^- \[[\w, ]+\]\(docs/reference/known-issues\.md#.*`).FindAllString(readme, -1)
+	if len(want) == 0 || !slices.Equal(got, want) {
+		t.Errorf("the README has\n%s\nand the losses and wrong answers call for\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
 	}
 }
 
