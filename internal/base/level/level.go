@@ -27,21 +27,16 @@ const (
 
 // These name the releases of the levels. A package's build replaces Release with its own version.
 const (
-	OldestRelease   = "0.3.0"
-	FourRelease     = "0.4.0"
 	PreviousRelease = "0.5.0"
 	Release         = "0.6.0-dev"
 )
 
 // OfRelease returns the level of the release that a program calls itself. Any name but an earlier release's counts as this one's.
 func OfRelease(name string) Level {
-	switch {
-	case strings.HasPrefix(name, OldestRelease):
-		return Oldest
-	case strings.HasPrefix(name, FourRelease):
-		return Four
-	case strings.HasPrefix(name, PreviousRelease):
-		return Previous
+	for earlier := Level(1); earlier < Current; earlier++ {
+		if strings.HasPrefix(name, fmt.Sprintf("0.%d.0", uint8(earlier))) {
+			return earlier
+		}
 	}
 	return Current
 }

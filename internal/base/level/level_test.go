@@ -1,35 +1,35 @@
-package level_test
+package level
 
 import (
 	"errors"
 	"strings"
 	"testing"
-
-	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
+var novelty = Gate{Current, "a novelty"}
+
 func TestAClosedGateNamesTheFeatureAndTheCure(t *testing.T) {
-	for _, at := range []level.Level{0, level.Oldest} {
-		err := level.ConditionalWrites.Check(at)
-		if !errors.Is(err, level.ErrNotFinalized) {
-			t.Fatalf("at level %d the gate gives %v", uint8(at), err)
-		}
-		for _, words := range []string{"at level 3", "conditional writes", "shoal upgrade finalize"} {
-			if !strings.Contains(err.Error(), words) {
-				t.Errorf("%q does not say %q", err, words)
-			}
-		}
+	err := novelty.Check(Previous)
+	if novelty.Open(Previous) || !errors.Is(err, ErrNotFinalized) {
+		t.Fatalf("at the previous level the gate gives %v", err)
 	}
-	if err := level.ConditionalWrites.Check(level.Current); err != nil {
-		t.Error(err)
+	for _, words := range []string{"at level 5, and needs level 6", "a novelty", "shoal upgrade finalize"} {
+		if !strings.Contains(err.Error(), words) {
+			t.Errorf("%q does not say %q", err, words)
+		}
 	}
 }
 
 func TestAGateOpensAtItsOwnLevel(t *testing.T) {
-	if !level.Snapshots.Open(level.Four) || !level.Fingerprints.Open(level.Current) {
-		t.Error("a gate is closed at its own level")
+	if err := novelty.Check(Current); err != nil || !novelty.Open(Current) {
+		t.Errorf("the gate is closed: %v", err)
 	}
-	if err := level.Fingerprints.Check(level.Four); err == nil || !strings.Contains(err.Error(), "at level 4, and needs level 5") {
-		t.Errorf("a gate of level 5 gives %v at level 4", err)
+}
+
+func TestAReleaseHasItsLevel(t *testing.T) {
+	for name, want := range map[string]Level{"0.3.0": 3, "0.4.0-dev": 4, "0.5.0-dev": Previous, PreviousRelease: Previous, Release: Current, "unknown": Current} {
+		if got := OfRelease(name); got != want {
+			t.Errorf("release %s has level %v, want %v", name, got, want)
+		}
 	}
 }
