@@ -137,4 +137,6 @@ The price is that a tree which skips 0.5.0 cannot go back to it.
 **Wrong guesses.** The first refusal of an outdated cluster in clients looked at the level of every routing reply. A reply that says "nothing newer" has none, so refreshes failed, which a test of a hung call showed.
 The stored trees that crashed while finalizing were opened with the seed that had last run them. So each node had its predecessor's boot id, and never joined. They now get a fresh seed.
 
+The first run with the real 0.5.0 hung both its mounts at finalizing, by [a bug of that release](bugs/O139-a-mount-of-0.5.0-leaves-a-finalized-cluster.md) that only its successor could show.
+
 The stored trees of 0.5.0 were written by commit 8371325a, with only the test that stores them copied into it. That test could not run as it was, since level 5 waits for the bucket where the test holds flushes back.

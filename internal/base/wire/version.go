@@ -103,11 +103,12 @@ func (c *serverConn) shutOut(called *service) bool {
 }
 
 // SetLevel tells the client of the cluster's level, which never falls. Once it has returned, the client sends nothing to a
-// node of an earlier level.
+// node of an earlier level. No connection's version is above this release's, so a later level counts as that.
 func (c *Client) SetLevel(at level.Level) {
 	if !RuleShutOutOld.Kept() {
 		return
 	}
+	at = min(at, level.Current)
 	c.mu.Lock()
 	c.floor = max(c.floor, at)
 	conns := slices.DeleteFunc(slices.Collect(maps.Values(c.conns)), func(conn *clientConn) bool { return conn.version == 0 || conn.version >= at })

@@ -10,8 +10,11 @@ import (
 	"testing/synctest"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/route"
 )
 
 func TestEachNodeOfATunnelHasItsOwnVersion(t *testing.T) {
@@ -57,6 +60,30 @@ func TestAFinalizedClientLeavesAnOldNode(t *testing.T) {
 			f.wantCode(f.echo(f.client), wire.Unreachable, "previous release")
 			synctest.Wait()
 		}
+	})
+}
+
+func TestAClientOutlivesTheNextUpgrade(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		f.mustEcho()
+		f.client.SetLevel(level.Current + 1)
+		f.mustEcho()
+	})
+}
+
+func TestAClientHearsOfNoLevelAboveItsVersion(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		wire.SpeakVersion(f.node.Server, level.Previous) // so that the client falls back to it
+		node := route.NewRouter(route.Options{Client: f.node.Peers, Random: ident.SeededRandom(1)})
+		defer node.Close()
+		node.Serve(f.node.Server)
+		node.Update(route.FromConfig(&config.Config{Epoch: 1, Offered: level.Current, Nodes: []config.Node{{Addr: f.node.Addr}}}))
+		client := route.NewRouter(route.Options{Client: f.client, Seeds: []string{f.node.Addr}, Random: ident.SeededRandom(2)})
+		defer client.Close()
+		if err := client.Ready(f.Context()); err != nil || client.Table().Level != level.Previous {
+			f.Errorf("the client has level %v: %v", client.Table().Level, err)
+		}
+		f.mustEcho()
 	})
 }
 

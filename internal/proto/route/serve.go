@@ -52,6 +52,7 @@ func (r *Router) answer(ctx context.Context, _ creds.Identity, req *tableRequest
 	}
 	d := diff(r.recall(req.Have), table)
 	d.Crowd, d.Woken = crowd, v.wokenBeyond(0)
+	d.Level = min(d.Level, wire.CallerLevel(ctx)) // A client of 0.5.0 that heard of a level above its own would leave every node.
 	return d, nil, nil
 }
 
