@@ -114,6 +114,9 @@ func (t *Tracker[C]) Landed() (zeroed bool) {
 	t.assert(l.change != nil, "only a reply that is on its way can land")
 	lowered := l.SetsSize && l.Reach < t.newest
 	t.tooSmall, t.tooLarge = t.tooSmall || lowered, t.tooLarge || l.Reach > t.newest
+	if lowered {
+		t.resized++
+	}
 	t.landing = landing[C]{}
 	t.replies++
 	return lowered && l.Op != Setattr

@@ -35,6 +35,11 @@ type Tracker[C any] struct {
 
 	landing landing[C]
 	replies uint64 // It rises whenever a reply is expected or has landed.
+
+	// The mount reports what it has seen of the kernel's size some time after it has looked. These counts show whether that may be
+	// out of date, even if the file is back at the size that it had.
+	resized    uint64 // It rises when newest changes, or a reply has lowered the kernel's size below that.
+	overstated uint64 // It rises when something else may have raised the kernel's size above newest.
 }
 
 // Known returns the state of a file that the kernel is about to hear of for the first time.
@@ -78,7 +83,10 @@ func (t *Tracker[C]) Learn(size uint64, version ident.Pos, unsavedEnd uint64) bo
 		return false
 	}
 	t.tooSmall, t.tooLarge = t.tooSmall || size > t.newest, t.tooLarge || size < t.newest
-	t.newest = size
+	if size != t.newest {
+		t.newest = size
+		t.resized++
+	}
 	return true
 }
 
@@ -95,7 +103,10 @@ func (t *Tracker[C]) BecomeUnknown() { t.tooSmall, t.tooLarge = true, true }
 func (t *Tracker[C]) BecomeFinal() { t.tooSmall, t.tooLarge = false, false }
 
 // BecomeTooLarge comes before the kernel is given a size past the end, or after it has shown that it has one.
-func (t *Tracker[C]) BecomeTooLarge() { t.tooLarge = true }
+func (t *Tracker[C]) BecomeTooLarge() {
+	t.tooLarge = true
+	t.overstated++
+}
 
 // BecomeStuck gives up lowering the size, until a later push is confirmed. It reports whether that is news.
 func (t *Tracker[C]) BecomeStuck() bool {
@@ -107,7 +118,7 @@ func (t *Tracker[C]) BecomeStuck() bool {
 // Raise is a notification that is to make the kernel's size no smaller than some size.
 type Raise struct {
 	size    uint64
-	version ident.Pos
+	resized uint64
 }
 
 // Size returns what to raise the kernel's size to.
@@ -115,7 +126,7 @@ func (r Raise) Size() uint64 { return r.size }
 
 // Growth returns the raise that the kernel's size needs, and whether it needs one and may have it now.
 func (t *Tracker[C]) Growth() (_ Raise, now bool) {
-	return Raise{t.newest, t.version}, t.tooSmall && !t.GrowthWaits()
+	return Raise{t.newest, t.resized}, t.tooSmall && !t.GrowthWaits()
 }
 
 // GrowthWaits reports whether the size needs a raise, but must stand still. The reply that is on its way would lower it again,
@@ -125,18 +136,20 @@ func (t *Tracker[C]) GrowthWaits() bool {
 }
 
 // RaiseShown says that the kernel's size has been no smaller than a raise's. The notification may still be blocked.
-func (t *Tracker[C]) RaiseShown(r Raise) {
-	t.tooSmall = t.tooSmall && t.version != r.version && t.newest != r.size
-}
+func (t *Tracker[C]) RaiseShown(r Raise) { t.tooSmall = t.tooSmall && t.resized != r.resized }
 
 // RaiseReturned says that a raise's notification is over. The file may have shrunk meanwhile.
-func (t *Tracker[C]) RaiseReturned(r Raise) { t.tooLarge = t.tooLarge || t.newest < r.size }
+func (t *Tracker[C]) RaiseReturned(r Raise) {
+	if t.newest < r.size {
+		t.BecomeTooLarge()
+	}
+}
 
 // Push is a GETATTR of the mount's own, whose reply is to set the kernel's size.
 type Push struct {
-	size    uint64
-	lowers  bool
-	replies uint64
+	size   uint64
+	lowers bool
+	events uint64
 }
 
 // Size returns the size to set.
@@ -146,7 +159,10 @@ func (p Push) Size() uint64 { return p.size }
 func (p Push) Lowers() bool { return p.lowers }
 
 // BeginPush returns a push of Newest.
-func (t *Tracker[C]) BeginPush() Push { return Push{t.newest, t.tooLarge, t.replies} }
+func (t *Tracker[C]) BeginPush() Push { return Push{t.newest, t.tooLarge, t.events()} }
+
+// events rises with everything but a push that may leave the kernel another size than Newest.
+func (t *Tracker[C]) events() uint64 { return t.replies + t.resized + t.overstated }
 
 // MayAnswer reports whether the reply to a push may set the size. None may raise it: the kernel would go on to clear what lies
 // past that, which no drop waits for unless the push lowers. Nor may a late reply land after it, but for that to a write whose
@@ -157,7 +173,7 @@ func (t *Tracker[C]) MayAnswer(p Push) bool {
 
 // PushShown says that the kernel has been seen to have exactly a push's size. That settles it, unless it is old news.
 func (t *Tracker[C]) PushShown(p Push) {
-	if p.size == t.newest && p.replies == t.replies {
+	if p.size == t.newest && p.events == t.events() {
 		t.tooSmall, t.tooLarge, t.stuck = false, false, false
 	}
 }

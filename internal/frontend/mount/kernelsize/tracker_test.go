@@ -81,7 +81,6 @@ func (w *world) resizeElsewhere() {
 }
 
 // changeHere is a write, a truncation, a chmod, a link or a create. Only an asynchronous overwrite lets go of the lock before its reply.
-// The model has one lock, so it leaves out a create beside another change of the same file.
 func (w *world) changeHere() {
 	if w.locked {
 		return
@@ -149,7 +148,7 @@ func (w *world) raise() {
 	w.attrVersion++
 	w.start(step{"the kernel takes a raise", func() {
 		w.setKernel(max(w.kernel, raise.Size()))
-		w.tracker.RaiseShown(raise)
+		w.start(step{"the raise shows", func() { w.tracker.RaiseShown(raise) }})
 		w.start(step{"the raise returns", func() {
 			if w.raises--; w.slip != "RaiseReturned" {
 				w.tracker.RaiseReturned(raise)
@@ -175,6 +174,7 @@ func (w *world) push() {
 		}
 	}}, step{"the mount looks at the kernel's size", func() {
 		shows = w.kernel == push.Size()
+	}}, step{"the push ends", func() {
 		if w.pushing = false; shows {
 			w.tracker.PushShown(push)
 		}
@@ -277,6 +277,58 @@ func TestTheModelFindsEachSlip(t *testing.T) {
 	want("MayAnswer", "a push raises the size of a file with pages")
 	defer kernelsize.RuleAwaitLanding.Omit()()
 	want("RuleAwaitLanding", "a late reply undoes a raise")
+}
+
+func TestALateReportSettlesNothing(t *testing.T) {
+	type tracker = kernelsize.Tracker[change]
+	growDuringCreate := func(k *tracker) {
+		k.Expect(new(change), kernelsize.Reply{SetsSize: true, UnderFolderLock: true}, func() kernelsize.Pages { return kernelsize.Pages{} })
+		k.Learn(20, 2, 0)
+	}
+	for name, story := range map[string]func(*tracker) (inDoubt bool){
+		"a raise, after the file has shrunk and grown again": func(k *tracker) bool {
+			k.Learn(20, 2, 0)
+			raise, _ := k.Growth()
+			k.Learn(0, 3, 0)
+			k.Learn(20, 4, 0)
+			k.RaiseShown(raise)
+			return k.TooSmall()
+		},
+		"a raise, after an unsaved write": func(k *tracker) bool {
+			k.Learn(20, 2, 0)
+			raise, _ := k.Growth()
+			k.Learn(20, 2, 30)
+			k.RaiseShown(raise)
+			return k.TooSmall()
+		},
+		"a raise, after the reply to a create has undone it": func(k *tracker) bool {
+			growDuringCreate(k)
+			raise, _ := k.Growth()
+			k.Landed()
+			k.RaiseShown(raise)
+			return k.TooSmall()
+		},
+		"a push, after a lapse": func(k *tracker) bool {
+			k.Learn(5, 2, 0)
+			push := k.BeginPush()
+			k.BecomeTooLarge()
+			k.PushShown(push)
+			return k.TooLarge()
+		},
+		"a push, after an earlier raise has come late": func(k *tracker) bool {
+			k.Learn(20, 2, 0)
+			raise, _ := k.Growth()
+			k.Learn(5, 3, 0)
+			push := k.BeginPush()
+			k.RaiseReturned(raise)
+			k.PushShown(push)
+			return k.TooLarge()
+		},
+	} {
+		if !story(new(kernelsize.Known[change](10, 1))) {
+			t.Errorf("the size is taken for right on the report of %s", name)
+		}
+	}
 }
 
 func TestUnsavedWritesCountUntilTheyAreLost(t *testing.T) {
