@@ -127,6 +127,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Changes at an old end of a file](old-ends.md). What if the kernel appends or truncates by a size that is out of date?
 - [Who checks permissions](permissions.md). Why can the servers not take the kernel's word?
 - [File locks: fencing, breaking and closing](locks.md). What stops a worker that has lost its lock from changing the file?
+- [The mount in layers, and the kernel's size as one type](mount-layers.md). How can reads, names and writes change apart, and what did a model of the kernel find?
 - [A mount that outlives its process](keeper.md). How do open files survive a crash or an upgrade of the mount?
 - [systemd as the last holder of a mount](systemd-store.md). What if both of a mount's processes are killed?
 - [Keeping jobs off the bare folder](bare-folder.md). What stops frames from reaching the worker's own disk?

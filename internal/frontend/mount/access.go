@@ -40,14 +40,15 @@ func accessOf(a *fsop.Attr) access { return access{a.Mode, a.UID, a.GID, a.ACL} 
 
 type accessCache struct {
 	confirmed    access
-	hadACL       bool     // the kernel may have been given a mode that shows a mask
-	mayLackLinks bool     // the kernel has counted a link off, and may be left with none
-	pusher       *pusher  // or nil
-	owners       ownerSet // since the last SETATTR
-	foundOwners  ownerSet // of what look-ups have found in a directory since its last change here
+	hadACL       bool        // the kernel may have been given a mode that shows a mask
+	mayLackLinks bool        // the kernel has counted a link off, and may be left with none
+	accessPush   *accessPush // or nil
+	owners       ownerSet    // since the last SETATTR
+	foundOwners  ownerSet    // of what look-ups have found in a directory since its last change here
 }
 
-type pusher struct {
+// accessPush is a call of the mount's own whose GETATTR is to set the mode and the owners.
+type accessPush struct {
 	thread, own int
 	access      access
 	links       uint32
@@ -80,7 +81,7 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	isSettled := func() bool { return n.confirmed == want && (!n.mayLackLinks || attr.Nlink == 0) }
-	for !isSettled() && n.pusher != nil && reach != nil {
+	for !isSettled() && n.accessPush != nil && reach != nil {
 		if err := n.await(ctx); err != nil {
 			return false, err
 		}
@@ -94,9 +95,9 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	p := &pusher{thread: unix.Gettid(), own: -1}
-	n.pusher = p
-	defer func() { n.pusher = nil; n.wake() }()
+	p := &accessPush{thread: unix.Gettid(), own: -1}
+	n.accessPush = p
+	defer func() { n.accessPush = nil; n.wake() }()
 	n.mu.Unlock()
 	own, err := reach(n)
 	if n.mu.Lock(); err != nil {
@@ -157,7 +158,7 @@ func (fs *attributes) pushOwners(ctx context.Context, n *node) {
 		pushed = true
 		n.wake()
 	})
-	isRefused := func() bool { return n.pusher != nil && n.pusher.wantsLock }
+	isRefused := func() bool { return n.accessPush != nil && n.accessPush.wantsLock }
 	for !n.awaitFor(ctx, ownersLookEvery, func() bool { return pushed }) && !isRefused() && ctx.Err() == nil {
 		continue
 	}
@@ -167,8 +168,8 @@ func (fs *attributes) pushOwners(ctx context.Context, n *node) {
 func (fs *attributes) holdForPush(n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if p := n.pusher; p != nil && p.wantsLock {
-		n.awaitFor(fs.ctx, accessLockHold, func() bool { return n.pusher != p })
+	if p := n.accessPush; p != nil && p.wantsLock {
+		n.awaitFor(fs.ctx, accessLockHold, func() bool { return n.accessPush != p })
 		p.wantsLock = false
 	}
 }
@@ -205,7 +206,7 @@ func (fs *attributes) reach(n *node) (int, error) {
 // answerPush gives back the size and the links that the kernel has now. If they change, it discards the reply.
 func (fs *attributes) answerPush(r *request, n *node) bool {
 	n.mu.Lock()
-	p, attr := n.pusher, n.inode.Attr
+	p, attr := n.accessPush, n.inode.Attr
 	if p == nil || p.thread != int(r.Pid) || p.own < 0 {
 		n.mu.Unlock()
 		return false
@@ -214,7 +215,7 @@ func (fs *attributes) answerPush(r *request, n *node) bool {
 	n.mu.Unlock()
 	var stat unix.Statx_t
 	if unix.Statx(p.own, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE|unix.STATX_NLINK, &stat) != nil {
-		r.Fail(unix.EIO) // the pusher meets the same error
+		r.Fail(unix.EIO) // the push meets the same error
 		return true
 	}
 	if attr.Size = stat.Size; stat.Nlink > 0 || n.unlinking.Load() > 0 {
