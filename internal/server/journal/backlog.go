@@ -17,7 +17,7 @@ import (
 // or the disk is the limit. While records wait less, the allowance doubles with each round trip.
 const (
 	backlogTime = 150 * time.Millisecond
-	// leastBacklog is the allowance of a volume that has been idle.
+	// leastBacklog is the floor of the allowance. Added to it, it would lengthen a slow disk's queue.
 	leastBacklog = 256 << 10
 
 	// A commit is late if it takes lateCommit more than distance explains. The node then counts as congested for congestedFor.
@@ -108,14 +108,13 @@ func (f *follower) keepsUp(lane int, now clock.Instant) bool {
 
 // allows reports whether the volume would soon acknowledge so many bytes of a lane.
 func (b *backlog) allows(lane int, bytes int64, now clock.Instant) bool {
-	over := bytes - leastBacklog
-	if over < 0 {
+	if bytes < leastBacklog {
 		return true
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.decay(now)
-	return float64(over) < b.recent[lane]
+	return float64(bytes) < b.recent[lane]
 }
 
 // leavesBehind reports whether a large record would add to the lag of a replica that is about as fast as the others. On

@@ -8,20 +8,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/volume"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-func TestASmallChangeDoesNotWaitForTheQueueOfPayloads(t *testing.T) {
-	knownbug.OnRequest(t, "J32")
-	changeBesidePayloads(t, 5)
-}
-
-func TestASmallChangeDoesNotWaitForTheQueueOfABurstThatHasJustBegun(t *testing.T) {
-	changeBesidePayloads(t, 2)
-}
-
 // A volume takes one file of 1 MiB with each write, so these disks carry 10 MiB a second.
-func changeBesidePayloads(t *testing.T, changes int) {
+func TestASmallChangeDoesNotWaitForTheQueueOfPayloads(t *testing.T) {
 	t.Parallel()
 	setup{limit: 64 << 20, nodes: replicas}.run(t, func(w *world) {
 		l, payload := w.takeover("r0", replicas), make([]byte, 128<<10)
@@ -41,7 +31,7 @@ func changeBesidePayloads(t *testing.T, changes int) {
 				}
 			})
 		}
-		for range changes {
+		for range 5 {
 			time.Sleep(210 * time.Millisecond)
 			soon := w.within(500 * time.Millisecond)
 			must(l.Admit(soon, 1, 300))()
