@@ -274,6 +274,9 @@ func (s *sheet) match(cell int, possible []version, r *sight) (matching []versio
 	return nil, nil
 }
 
+// zerosInTruncation begins the verdict on zeros in a cell that a truncation under way removes.
+const zerosInTruncation = "zeros in a truncation"
+
 // explain names the source of bytes that no possible version has.
 func (s *sheet) explain(cell int, got []byte, offset int, possible []version) error {
 	got = got[:min(len(got), 8)]
@@ -283,8 +286,11 @@ func (s *sheet) explain(cell int, got []byte, offset int, possible []version) er
 			return fmt.Errorf("stale bytes: those of %v %s", v.change, expected)
 		}
 	}
-	if bytes.Equal(got, make([]byte, len(got))) {
-		return fmt.Errorf("wrong zeros: %s", expected)
+	switch {
+	case !bytes.Equal(got, make([]byte, len(got))):
+		return fmt.Errorf("wrong bytes: %x %s", got, expected)
+	case slices.ContainsFunc(possible[1:], isAbsent): // Only a truncation removes a cell.
+		return fmt.Errorf("%s: %s", zerosInTruncation, expected)
 	}
-	return fmt.Errorf("wrong bytes: %x %s", got, expected)
+	return fmt.Errorf("wrong zeros: %s", expected)
 }

@@ -36,6 +36,10 @@ func (s *story) mixed(at int) []byte { return slices.Concat(s.newer()[:at], s.ol
 func (s *story) newer() []byte       { return s.copies[len(s.copies)-1] }
 func (s *story) older() []byte       { return s.copies[len(s.copies)-2] }
 
+func withZeros(data []byte, cell int) []byte {
+	return slices.Concat(data[:cell*cellSize], make([]byte, cellSize), data[(cell+1)*cellSize:])
+}
+
 func TestReadsAreJudged(t *testing.T) {
 	const right = ""
 	for name, test := range map[string]struct {
@@ -43,22 +47,25 @@ func TestReadsAreJudged(t *testing.T) {
 		// These are how the verdict starts for a way that sees writes whole, and for one that need not.
 		whole, other string
 	}{
-		"acknowledged write":     {func(s *story) []byte { s.make(write, 1, 3); return s.newer() }, right, right},
-		"missed write":           {func(s *story) []byte { s.make(write, 1, 3); return s.older() }, "stale bytes", "stale bytes"},
-		"write under way":        {func(s *story) []byte { s.start(write, 1, 3); return s.older() }, right, right},
-		"some cells of it":       {func(s *story) []byte { s.start(write, 1, 3); return s.mixed(2 * cellSize) }, "a torn read", right},
-		"part of a cell of it":   {func(s *story) []byte { s.start(write, 1, 2); return s.mixed(cellSize + 9) }, "a torn read", right},
-		"part of a past write":   {func(s *story) []byte { s.make(write, 1, 3); return s.mixed(2 * cellSize) }, "stale bytes", "stale bytes"},
-		"part of a store":        {func(s *story) []byte { s.start(store, 1, 3); return s.mixed(cellSize + 9) }, right, right},
-		"missed store":           {func(s *story) []byte { s.make(store, 1, 3); return s.older() }, "stale bytes", "stale bytes"},
-		"store lost in a fault":  {func(s *story) []byte { s.make(store, 1, 3); s.lost = true; return s.older() }, right, right},
-		"missed growth":          {func(s *story) []byte { s.make(write, 4, 6); return s.older() }, "a wrong size", "a wrong size"},
-		"part of growth":         {func(s *story) []byte { s.start(write, 4, 6); return s.newer()[:5*cellSize] }, "a torn read", right},
-		"zeros ahead of growth":  {func(s *story) []byte { s.start(write, 4, 5); return append(s.older(), make([]byte, cellSize)...) }, "wrong zeros", "wrong zeros"},
-		"missed truncation":      {func(s *story) []byte { s.make(truncate, 0, 2); return s.older() }, "stale bytes", "stale bytes"},
-		"zeros in a truncation":  {func(s *story) []byte { s.start(truncate, 0, 3); return append(s.newer(), make([]byte, cellSize)...) }, "wrong zeros", right},
-		"old bytes in a hole":    {func(s *story) []byte { s.make(truncate, 0, 2); s.make(truncate, 0, 4); return s.copies[1] }, "stale bytes", "stale bytes"},
-		"bytes from other place": {func(s *story) []byte { return slices.Concat(s.newer()[8:], s.newer()[:8]) }, "wrong bytes", "wrong bytes"},
+		"acknowledged write":       {func(s *story) []byte { s.make(write, 1, 3); return s.newer() }, right, right},
+		"missed write":             {func(s *story) []byte { s.make(write, 1, 3); return s.older() }, "stale bytes", "stale bytes"},
+		"write under way":          {func(s *story) []byte { s.start(write, 1, 3); return s.older() }, right, right},
+		"some cells of it":         {func(s *story) []byte { s.start(write, 1, 3); return s.mixed(2 * cellSize) }, "a torn read", right},
+		"part of a cell of it":     {func(s *story) []byte { s.start(write, 1, 2); return s.mixed(cellSize + 9) }, "a torn read", right},
+		"part of a past write":     {func(s *story) []byte { s.make(write, 1, 3); return s.mixed(2 * cellSize) }, "stale bytes", "stale bytes"},
+		"part of a store":          {func(s *story) []byte { s.start(store, 1, 3); return s.mixed(cellSize + 9) }, right, right},
+		"missed store":             {func(s *story) []byte { s.make(store, 1, 3); return s.older() }, "stale bytes", "stale bytes"},
+		"store lost in a fault":    {func(s *story) []byte { s.make(store, 1, 3); s.lost = true; return s.older() }, right, right},
+		"missed growth":            {func(s *story) []byte { s.make(write, 4, 6); return s.older() }, "a wrong size", "a wrong size"},
+		"part of growth":           {func(s *story) []byte { s.start(write, 4, 6); return s.newer()[:5*cellSize] }, "a torn read", right},
+		"zeros ahead of growth":    {func(s *story) []byte { s.start(write, 4, 5); return append(s.older(), make([]byte, cellSize)...) }, "wrong zeros", "wrong zeros"},
+		"missed truncation":        {func(s *story) []byte { s.make(truncate, 0, 2); return s.older() }, "stale bytes", "stale bytes"},
+		"zeros in a truncation":    {func(s *story) []byte { s.start(truncate, 0, 3); return append(s.newer(), make([]byte, cellSize)...) }, zerosInTruncation, right},
+		"zeros below a truncation": {func(s *story) []byte { s.start(truncate, 0, 3); return withZeros(s.older(), 2) }, "wrong zeros", "wrong zeros"},
+		"zeros after a truncation": {func(s *story) []byte { s.make(truncate, 0, 3); return withZeros(s.older(), 3) }, "wrong zeros", "wrong zeros"},
+		"zeros in an overwrite":    {func(s *story) []byte { s.start(write, 1, 3); return withZeros(s.newer(), 1) }, "wrong zeros", "wrong zeros"},
+		"old bytes in a hole":      {func(s *story) []byte { s.make(truncate, 0, 2); s.make(truncate, 0, 4); return s.copies[1] }, "stale bytes", "stale bytes"},
+		"bytes from other place":   {func(s *story) []byte { return slices.Concat(s.newer()[8:], s.newer()[:8]) }, "wrong bytes", "wrong bytes"},
 		"synced store lost in a fault": {func(s *story) []byte {
 			s.finish(s.start(store, 1, 3), true, true)
 			s.lost = true

@@ -51,8 +51,7 @@ func TestALocalFolderShowsNothingStaleInAnyWay(t *testing.T) {
 	}
 	for _, failure := range record.History().Failures {
 		// A truncation clears the rest of its page, also under a read that has already taken the size.
-		racingZeros := strings.Contains(failure, "wrong zeros") && !strings.Contains(failure, "with 0 changes under way")
-		if !strings.Contains(failure, "a torn read") && !racingZeros {
+		if !strings.Contains(failure, "a torn read") && !strings.Contains(failure, zerosInTruncation) {
 			t.Error(failure)
 		}
 	}
