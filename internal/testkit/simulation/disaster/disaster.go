@@ -101,7 +101,7 @@ type run struct {
 	outageBegan time.Time
 	cutOff      []ident.NodeName // at any time
 	// leftShort has the files that have lost an acknowledged write in the last disaster.
-	leftShort []ident.Ino
+	leftShort []*file
 	marks     marks
 	// settled has the files of earlier disasters, which nothing changes any more.
 	settled map[*file]contents
@@ -227,6 +227,10 @@ func (r *run) disaster() error {
 	workers, err := r.startCrew("worker", r.folders, pick(r.random, time.Second, 6*time.Second, 20*time.Second))
 	if err != nil {
 		return err
+	}
+	if err := r.confirmMarks(); err != nil {
+		_, _, failure := workers.stop()
+		return errors.Join(err, failure)
 	}
 	for _, p := range r.publishers {
 		workers.group.Go(func() error { return p.work(workers.ctx) })
@@ -523,6 +527,7 @@ func (r *run) judge(j *judgement, files []*file) error {
 		if now, err := read(r.ctx, fresh, f); err != nil || !now.equal(r.settled[f]) {
 			failures = append(failures, fmt.Errorf("inode %d is not as the earlier salvage left it", f.ino), err)
 		}
+		failures = append(failures, j.mark(f))
 	}
 	for _, f := range files {
 		c, err := read(r.ctx, fresh, f)

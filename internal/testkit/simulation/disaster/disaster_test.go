@@ -13,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/simulation/disaster"
@@ -79,6 +80,7 @@ func TestSomeSeedFailsWithoutEachRule(t *testing.T) {
 		{salvage.RuleReadJournals, "has lost its"},
 		{salvage.RuleBoundByLoss, "has lost its"},
 		{shard.RuleSweepSparesSalvaged, "from before a salvage"},
+		{namespace.RuleNoShortPublication, "takes a link"},
 	} {
 		t.Run(c.rule.Name(), func(t *testing.T) {
 			defer c.rule.Omit()()

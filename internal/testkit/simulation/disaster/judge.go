@@ -85,16 +85,14 @@ type judgement struct {
 	journaled  map[ident.Shard]time.Time
 	damaged    map[ident.Ino]bool
 	oldestLost map[ident.Shard]time.Time
-	short      []ident.Ino // the next leftShort
-	// flushedBefore is flushed as it was at the disaster.
-	flushedBefore time.Time
+	short      []*file // the next leftShort
 	// withoutWatermarks leaves only the checkpoints to give bounds, which must be true but need not be close.
 	withoutWatermarks bool
 }
 
 func (r *run) newJudgement() *judgement {
 	return &judgement{
-		run: r, flushedBefore: r.flushed, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{},
+		run: r, bounds: map[ident.Shard]time.Time{}, damaged: map[ident.Ino]bool{}, oldestLost: map[ident.Shard]time.Time{},
 	}
 }
 
@@ -183,8 +181,8 @@ func (j *judgement) writes(f *file, c contents) error {
 	for _, w := range all {
 		if !c.holds(w) {
 			failures, missing = append(failures, j.lost(f, &w.change, f.ino.Shard())), true
-			if !w.acked.IsZero() && !slices.Contains(j.short, f.ino) {
-				j.short = append(j.short, f.ino)
+			if !w.acked.IsZero() && !slices.Contains(j.short, f) {
+				j.short = append(j.short, f)
 			}
 		} else if missing {
 			asItOnceWas = false
@@ -215,11 +213,6 @@ func (j *judgement) tightness(struck time.Time) error {
 		struck = j.outageBegan
 	}
 	for shard, bound := range j.bounds {
-		if earliest(j.oldestLost[shard], struck).Sub(bound) > mostEarly { // The search changes the tree, so it is made only here.
-			if err := j.noteLostMarks(shard); err != nil {
-				return err
-			}
-		}
 		oldest := earliest(j.oldestLost[shard], struck)
 		if _, lost := j.oldestLost[shard]; !lost && j.justAfterOutage(struck) {
 			oldest = struck.Add(-clock.LeaseTerm) // it may have been waiting out its last owner's lease

@@ -41,6 +41,8 @@ type file struct {
 	// At most one of these is set. A renamed file keeps its name, with a mark after it.
 	renamed, removed *change
 	newDir           ident.Ino
+	// marked is set once the file has been seen to be marked as short.
+	marked *change
 	// held is a reader's descriptor that stays open through the disaster, or nil.
 	held *fsclient.File
 }

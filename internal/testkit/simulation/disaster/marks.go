@@ -2,11 +2,11 @@ package disaster
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -33,23 +33,43 @@ func (w *watchedDraft) Update(change func(*fsclient.Draft)) {
 
 func (*watchedDraft) Delete() {}
 
-// noteLostMarks counts each mark on a shard that was made after the last flush and is now gone, so that its file takes a link.
-func (j *judgement) noteLostMarks(shard ident.Shard) error {
-	for _, ino := range j.leftShort {
-		heard, _ := j.marks.heard.Load(ino)
-		at, made := heard.(time.Time)
-		if !made || ino.Shard() != shard || at.Before(j.flushedBefore) {
+// confirmMarks demands that each file of leftShort refuses a link if its writer has heard, and notes that as a change.
+// The writers have been closed.
+func (r *run) confirmMarks() error {
+	for _, f := range r.leftShort {
+		heard, told := r.marks.heard.Load(f.ino)
+		if !told {
 			continue
 		}
-		link := fsop.Link{Dir: j.folders[shard], Name: "probe", Ino: ino}
-		_, err := j.mounted.Link(j.ctx, root, link)
-		if err == nil {
-			j.noteLost(shard, &change{began: at})
-			err = j.mounted.Remove(j.ctx, root, fsop.Remove{Dir: link.Dir, Name: link.Name})
-		}
-		if err != nil && !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ESTALE) {
+		at := heard.(time.Time)
+		if linked, err := r.takesLink(f); err != nil {
 			return err
+		} else if linked {
+			return fmt.Errorf("inode %d is short and takes a link, though its owner had answered its writer by %s", f.ino, stamp(at))
 		}
+		f.marked = &change{what: "mark", began: at, acked: at}
 	}
 	return nil
+}
+
+// mark weighs a confirmed mark that is gone as it would any other lost change.
+func (j *judgement) mark(f *file) error {
+	if f.marked == nil {
+		return nil
+	}
+	if linked, err := j.takesLink(f); err != nil || !linked {
+		return err
+	}
+	return j.lost(f, f.marked, f.ino.Shard())
+}
+
+// takesLink changes the tree only if it reports true.
+func (r *run) takesLink(f *file) (bool, error) {
+	link := fsop.Link{Dir: r.folders[f.ino.Shard()], Name: "probe", Ino: f.ino}
+	if _, err := r.mounted.Link(r.ctx, root, link); errors.Is(err, syscall.EIO) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("linking inode %d: %w", f.ino, err)
+	}
+	return true, r.mounted.Remove(r.ctx, root, fsop.Remove{Dir: link.Dir, Name: link.Name})
 }
