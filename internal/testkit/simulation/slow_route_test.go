@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,22 +43,40 @@ func TestANodeWithASlightlySlowRouteToTheBucketIsNamed(t *testing.T) {
 	})
 }
 
-// TCP turns lost packets into delays. Here a fifth of what the node is sent waits for a retransmission.
+// TCP turns lost packets into delays. Here a fifth of what the node is sent waits for a retransmission, on a beat that no
+// probe meets.
 func TestANodeWhoseLinkLosesSomePacketsIsNamed(t *testing.T) {
 	t.Parallel()
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
-		for _, tick := range ident.SeededRandom(1).Perm(100) { // Losses on a fixed beat could miss every probe.
-			delay := time.Duration(0)
-			if tick%5 == 0 {
-				delay = 200 * time.Millisecond
-			}
-			for _, peer := range w.Names(simcluster.AllNodes) {
-				w.Net.SetLinkDelay(string(peer), "n1", delay, delay)
-			}
-			time.Sleep(200 * time.Millisecond)
+		for _, peer := range w.Names(simcluster.AllNodes) {
+			w.Net.SetLinkLoss(string(peer), "n1", 5)
 		}
+		w.delayAFifth("n1", slices.Repeat([]int{0, 1, 2, 3, 4}, 20))
 		w.wantProblem("n1")
 	})
+}
+
+// Here the delays meet the probes, and no packet counts as sent twice.
+func TestANodeWhoseLinkDelaysSomePacketsIsNamed(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 6}, func(w world) {
+		w.delayAFifth("n1", ident.SeededRandom(1).Perm(100))
+		w.wantProblem("n1")
+	})
+}
+
+// delayAFifth spends 200 ms on each tick, and holds up what the node is sent in those that five divides.
+func (w world) delayAFifth(name string, ticks []int) {
+	for _, tick := range ticks {
+		delay := time.Duration(0)
+		if tick%5 == 0 {
+			delay = 200 * time.Millisecond
+		}
+		for _, peer := range w.Names(simcluster.AllNodes) {
+			w.Net.SetLinkDelay(string(peer), name, delay, delay)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
 }
 
 // No call is late here, so only the counts of packets show the loss.
