@@ -131,6 +131,7 @@ func (b *blow) fillDisk() {
 	name := b.someNode()
 	b.Disk(name).Fill()
 	defer b.Disk(name).Fail(nil)
+	b.harm(name)
 	b.endure("the disk of %s is full", name)
 }
 
@@ -138,6 +139,7 @@ func (b *blow) slowDisk() {
 	name, latency := b.someNode(), pick(b.random, 50*time.Millisecond, 500*time.Millisecond, 4*time.Second)
 	b.Disk(name).SetLatency(latency)
 	defer b.Disk(name).SetLatency(b.shape.cluster.DiskLatency)
+	b.harm(name)
 	b.endure("a write to the disk of %s takes %v", name, latency)
 }
 

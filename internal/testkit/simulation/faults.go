@@ -127,6 +127,7 @@ func (b *blow) obstruct(how string, begin, end func(simcluster.Target)) {
 	target := b.someNodeOrZone()
 	b.atSomeStep(target, func() { begin(target) })
 	defer end(target)
+	b.harm(b.Names(target)...)
 	b.endure("%s is %s", target, how)
 }
 
@@ -160,6 +161,7 @@ func (b *blow) cutLinks() {
 		b.Net.Cut(link[0], link[1])
 		defer b.Net.Heal(link[0], link[1])
 	}
+	b.harmLinks(links)
 	b.endure("the one-way links %v are cut", links)
 }
 
@@ -175,12 +177,16 @@ func (b *blow) partition() {
 
 func (b *blow) split(side, otherSide []string) {
 	b.Net.Partition(side, otherSide)
-	b.endure("the network is split into %v and %v", side, otherSide)
+	var links [][2]string
 	for _, one := range side {
 		for _, other := range otherSide {
-			b.Net.Heal(one, other)
-			b.Net.Heal(other, one)
+			links = append(links, [2]string{one, other}, [2]string{other, one})
 		}
+	}
+	b.harmLinks(links)
+	b.endure("the network is split into %v and %v", side, otherSide)
+	for _, link := range links {
+		b.Net.Heal(link[0], link[1])
 	}
 }
 
@@ -227,6 +233,7 @@ func (b *blow) delayLinks() {
 		b.Net.SetLinkDelay(link[0], link[1], 0, longest)
 		defer b.Net.SetLinkDelay(link[0], link[1], 50*time.Microsecond, 250*time.Microsecond)
 	}
+	b.harmLinks(links)
 	b.endure("the one-way links %v take up to %v", links, longest)
 }
 
@@ -300,6 +307,7 @@ func (b *blow) planWrongly() {
 	if next := planner.Plan(base.Config, seen); next != nil {
 		next.DeclareSuccessorsOfHandoffs()
 		_, err = store.Commit(b.ctx, base, next)
+		b.harm(accused)
 		b.note("a second planner takes %s for dead in epoch %d, with the error %v", accused, next.Epoch, err)
 	}
 }

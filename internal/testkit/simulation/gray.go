@@ -43,12 +43,14 @@ func (b *blow) loseLargePackets() { b.loseLargePacketsOf(b.someNode()) }
 func (b *blow) loseLargePacketsOf(name ident.NodeName) {
 	way := pick(b.random, simcluster.Inbound, simcluster.Outbound, simcluster.Inbound|simcluster.Outbound)
 	defer b.LoseLargePackets(name, way)()
+	b.harm(name)
 	b.endure("%s loses its large packets (%v)", name, way)
 }
 
 func (b *blow) hangDisk() {
 	name := b.someNode()
 	defer b.Disk(name).Hang()()
+	b.harm(name)
 	b.endure("the disk of %s hangs", name)
 }
 
@@ -60,18 +62,23 @@ func (b *blow) block(name ident.NodeName, clients ...*client) {
 		b.Net.Cut(c.Name(), string(name))
 		defer b.Net.Heal(c.Name(), string(name))
 	}
+	b.harm(name)
 	b.endure("%d clients cannot reach %s", len(clients), name)
 }
 
 func (b *blow) stutter() {
 	name, period := b.someNode(), pick(b.random, 200*time.Millisecond, time.Second)
 	defer simcluster.Alternate(simcluster.Target(name), b.Pause, b.Resume, period*9/10, period/10)()
+	b.harm(name)
 	b.endure("%s is paused for most of each %v", name, period)
 }
 
 func (b *blow) flap() {
 	name, each := b.someNode(), between(b.random, time.Second, 5*time.Second)
 	defer simcluster.Alternate(simcluster.Target(name), b.Cut, b.Heal, each, each)()
+	for range 1 + b.lasts/(2*each) {
+		b.harm(name)
+	}
 	b.endure("the link of %s goes down and up each %v", name, each)
 }
 
@@ -88,6 +95,7 @@ func (b *blow) slowNode() {
 		b.Net.SetLinkDelay(string(name), host, 0, longest)
 		defer b.Net.SetLinkDelay(string(name), host, 50*time.Microsecond, 250*time.Microsecond)
 	}
+	b.harm(name)
 	b.endure("what %s sends takes up to %v", name, longest)
 }
 

@@ -55,6 +55,7 @@ func (b *blow) hangZone() {
 	for _, name := range b.Names(zone) {
 		defer b.Disk(name).Hang()()
 	}
+	b.harm(b.Names(zone)...)
 	b.endure("the disks of %s hang", zone)
 }
 
@@ -77,5 +78,6 @@ func (b *blow) loseZonesLargePackets() {
 	for _, name := range b.Names(zone) {
 		defer b.LoseLargePackets(name, way)()
 	}
+	b.harm(b.Names(zone)...)
 	b.endure("%s loses its large packets (%v)", zone, way)
 }

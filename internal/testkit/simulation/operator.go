@@ -344,8 +344,8 @@ func (o *operator) excused(name ident.NodeName, outcome error) bool {
 	return diskFailed && errors.Is(outcome, syscall.EIO) || errors.Is(outcome, syscall.ENOSPC) || errors.Is(outcome, config.ErrUnreachable)
 }
 
-// satisfied reports whether just the wanted nodes serve, and all is well with them.
-func (o *operator) satisfied(status *admin.Status) bool {
+// satisfiedWithout reports whether just the wanted nodes serve, and all is well with them. Those named may still be kept out.
+func (o *operator) satisfiedWithout(status *admin.Status, keptOut []ident.NodeName) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for number, name := range o.Names(simcluster.AllNodes) {
@@ -354,5 +354,7 @@ func (o *operator) satisfied(status *admin.Status) bool {
 		}
 	}
 	return status.Healthy && status.Balanced && len(status.Nodes) == o.wanted &&
-		!slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.State != config.Active.String() })
+		!slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool {
+			return n.State != config.Active.String() && !slices.Contains(keptOut, n.Name)
+		})
 }

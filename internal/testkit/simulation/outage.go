@@ -117,6 +117,7 @@ func (b *blow) closeFirewall() {
 	name := string(b.someNode())
 	b.Net.SetFirewall(name, true)
 	defer b.Net.SetFirewall(name, false)
+	b.harm(ident.NodeName(name))
 	b.endure("nobody can call %s", name)
 }
 

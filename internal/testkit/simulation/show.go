@@ -22,6 +22,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/project/survey"
+	"github.com/shoal-fs/shoal/internal/server/auditlog"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -173,6 +174,25 @@ func (s *show) auditLog(ctx context.Context, operator *admin.Cluster) error {
 	return nil
 }
 
+// auditEvents searches the show's log, if there is one. Only the bucket's own time for the search's two listings comes on
+// top of the audit's deadline, since pages of three keys can make that a minute.
+func (r *run) auditEvents(deadline time.Time) error {
+	if r.show == nil {
+		return nil
+	}
+	if b := r.shape.bucket; b.PageSize > 0 {
+		const listings = 2
+		pages, meanLatency := r.Bucket.PutsUnder(auditlog.Prefix)/b.PageSize, (b.MinLatency+b.MaxLatency)/2
+		deadline = deadline.Add(listings * time.Duration(pages) * meanLatency)
+	}
+	ctx, cancel := context.WithDeadline(r.ctx, deadline)
+	defer cancel()
+	r.note("searching the audit log, with %v left", time.Until(deadline))
+	err := r.show.auditLog(ctx, r.Admin())
+	r.note("the search has ended, with %v left", time.Until(deadline))
+	return err
+}
+
 // auditUsage compares the totals of the show, if there is one, with a walk.
 func (r *run) auditUsage(ctx context.Context, c *fsclient.Client) error {
 	if r.show == nil {
@@ -201,5 +221,5 @@ func (r *run) auditUsage(ctx context.Context, c *fsclient.Client) error {
 		err = fmt.Errorf("the project counts %+v, a walk finds %+v, and the quota is %+v", counted.Usage, walked, r.show.ceiling)
 	}
 	r.note("the project has %+v of %+v", walked, r.show.ceiling)
-	return errors.Join(err, r.show.auditLog(ctx, r.Admin()))
+	return err
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/check/history"
 	"github.com/shoal-fs/shoal/internal/lab/check/view"
 	"github.com/shoal-fs/shoal/internal/lab/check/workload"
+	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
@@ -56,6 +57,7 @@ type run struct {
 	operator  *operator
 	disks     disks
 	traps     traps
+	strikes   strikes
 	flooded   atomic.Bool
 	deposits  sync.WaitGroup
 	show      *show          // or nil
@@ -227,7 +229,8 @@ func (r *run) fsck() (pastRows int64, _ error) {
 }
 
 func (r *run) auditFrom(host string) error {
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(r.ctx, deadline)
 	defer cancel()
 	fresh, connected, err := r.dial(ctx, host, fsclient.Options{Zone: simcluster.Zones[0]})
 	if err != nil {
@@ -235,7 +238,7 @@ func (r *run) auditFrom(host string) error {
 	}
 	defer fresh.Close()
 	r.note("%s has read %+v", host, r.load.Audit(ctx, fresh))
-	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected), r.auditSnapshots(ctx, connected))
+	return errors.Join(r.holdings.audit(ctx, connected), r.auditUsage(ctx, connected), r.auditSnapshots(ctx, connected), r.auditEvents(deadline))
 }
 
 func (r *run) flush() error {
@@ -248,16 +251,34 @@ func (r *run) flush() error {
 	return nil
 }
 
-// settle waits until just the wanted nodes run, and the cluster is healthy and balanced.
+// settle waits until just the wanted nodes run, and the cluster is healthy and balanced. Only the return of a node whose
+// faults have earned it a long exclusion may outlast the timeout.
 func (r *run) settle() error {
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
-	defer cancel()
-	if _, err := r.Await(ctx, r.operator.satisfied); err != nil {
+	deadline := time.Now().Add(timeout)
+	var longer time.Duration
+	err := r.awaitUntil(deadline, func(status *admin.Status) bool {
+		var overdue []ident.NodeName
+		overdue, longer = r.strikes.overdue(r.knownNodes())
+		return r.operator.satisfiedWithout(status, overdue)
+	})
+	if err == nil && longer > 0 {
+		r.note("a node has earned an exclusion that is %v longer", longer)
+		err = r.awaitUntil(deadline.Add(longer), func(status *admin.Status) bool { return r.operator.satisfiedWithout(status, nil) })
+	}
+	if err != nil {
 		return fmt.Errorf("the cluster has not recovered: %w", err)
 	}
+	r.strikes.settled(r.knownNodes())
 	r.operator.noteSettled()
 	r.note("settled")
 	return nil
+}
+
+func (r *run) awaitUntil(deadline time.Time, reached func(*admin.Status) bool) error {
+	ctx, cancel := context.WithDeadline(r.ctx, deadline)
+	defer cancel()
+	_, err := r.Await(ctx, reached)
+	return err
 }
 
 // dial returns a view whose calls end with ctx, and the client under it.
