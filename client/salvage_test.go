@@ -154,6 +154,22 @@ func TestAWholeFileCanBePublishedThoughASalvageHasLostItsClose(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsClosedInAnEvictionDoesNotCountAsLeftOpen(t *testing.T) {
+	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
+		file, host := must(a.Create("draft")), must(os.Hostname())
+		must(file.Write([]byte("whole")))
+		expect(t, cluster.Admin().Evict(t.Context(), host), nil)
+		time.Sleep(time.Second)
+		expect(t, file.Close(), nil)
+		time.Sleep(3 * time.Second)
+		expect(t, cluster.Admin().Admit(t.Context(), host), nil)
+		time.Sleep(6 * time.Second)
+		expect(t, errors.Join(cluster.Admin().Flush(t.Context(), nil), a.Close()), nil)
+		loseJournals(t, cluster)
+		expect(t, b.Rename("draft", "frame"), nil)
+	})
+}
+
 func TestANewFileInAPublishingFolderIsFreeThoughASalvageHasLostItsClose(t *testing.T) {
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
 		expect(t, a.Mkdir("published", 0o755), nil)

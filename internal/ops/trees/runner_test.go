@@ -231,3 +231,32 @@ func TestACloneThatJustFitsItsQuotaOutlivesItsNode(t *testing.T) {
 		}
 	})
 }
+
+// An earlier run names its copy just after this one has tidied up, and the project has no room for both.
+func TestACloneStartsAfreshIfAnEarlierRunsCopyTakesItsRoom(t *testing.T) {
+	withShot(t, func(s studio) {
+		const shotBytes = 1000 * 39 * 40 / 2
+		s.must(s.tree.Mkdir("show", 0o755))
+		projects, err := s.Admin().Projects(s.ctx)
+		s.must(err)
+		defer projects.Close()
+		_, err = projects.Create(s.ctx, "show", func(project.Usage) {})
+		s.must(err)
+		_, err = projects.SetQuota(s.ctx, "show", new(int64(shotBytes+2000)), nil)
+		s.must(err, s.tree.WriteFile("show/late", make([]byte, 3000), 0o644))
+
+		cloned := make(chan error, 1)
+		go func() { cloned <- s.job(root).Clone(s.ctx, "/shot", "show/copy") }()
+		for named := false; !named && len(cloned) == 0; time.Sleep(100 * time.Microsecond) {
+			entries, err := s.tree.ReadDir("show")
+			s.must(err)
+			if own := entries[0].Name(); fsop.IsPrivateName(own) {
+				const attempt = "0000000000000001"
+				s.must(s.tree.Rename("show/late", "show/"+own[:len(own)-len(attempt)]+attempt))
+				named = true
+			}
+		}
+		s.must(<-cloned)
+		s.wantTree("show/copy", s.describe("shot"))
+	})
+}
