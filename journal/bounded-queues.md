@@ -10,7 +10,7 @@ An owner could have 64 MiB in flight to each volume, whatever its speed. A recor
 and all shards shared one connection to a peer. So the queue formed just where nothing could pass it.
 
 ## The design
-- **A backlog is bounded by time.** A volume may owe an owner 256 KiB, plus what it has acknowledged in about the last 150 ms. That needs no estimate of a rate, and covers links and disks alike.
+- **A backlog is bounded by time.** A volume may owe an owner what it has acknowledged in about the last 150 ms, or [256 KiB if that is more](bugs/J32-a-small-change-on-slow-disks.md). That needs no estimate of a rate, and covers links and disks alike.
   The rest waits in admission, where clients take turns, small changes have a lane of their own, and a repeated change goes first.
 - **Small records take an express route,** the heartbeats' connection, while payloads fill the main one. So do a client's small writes.
 - **A node is congested** for 5 s after a commit that was 100 ms late. It then runs one flush at a time, with rests, and more as the journal fills. It sends no flushed chunks to the caches, and rests between copies of segments.

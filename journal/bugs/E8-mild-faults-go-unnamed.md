@@ -21,6 +21,7 @@ No shard moves for that, since a full link drops packets too.
 **Cost.** Each probe makes a system call for each connection to its peer, and has two more fields, which older nodes skip. That was not timed.
 
 **Tests.** `simulation.TestANodeWithASlightlySlowRouteToTheBucketIsNamed`, `admin.TestOnlyTheNodeWhosePacketsAreSentTwiceIsNamed` and `wire.TestEachPacketIsCountedOnce`.
-The marked test, `TestANodeWhoseLinkLosesSomePacketsIsNamed`, was wrong: its delays came on a beat that no probe ever met. With the same delays in a shuffled order the planner relieves the node, also without this fix.
+`TestANodeWhoseLinkLosesSomePacketsIsNamed` has its delays on a beat that no probe meets, and fails without this fix. Its network now also counts those packets as resent, as TCP would.
+For a time its delays were shuffled instead. The planner then relieves the node, also without this fix, so that proved nothing of it. That workload stays as `TestANodeWhoseLinkDelaysSomePacketsIsNamed`.
 A reviewer, a model, found that no test then led from a socket to the status, or saw a repeat counted. `simulation.TestANodeWhoseLostPacketsDelayNothingIsNamed` and `wire.TestAPacketThatIsSentAgainIsCounted` now do.
 The first fails without the diagnosis, and without the node's part. The second fails if the kernel's count is ignored.

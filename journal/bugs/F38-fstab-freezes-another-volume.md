@@ -12,4 +12,4 @@
 
 **Test.** `cli.TestScripts/fstab`, seen to fail without the fix.
 
-**That fix also refused a new volume,** as a tester, a model, noticed, since `mkfs` leaves `lost+found` there. That name no longer counts on a volume. The same script tests it.
+**That fix also refused a new volume,** as a tester, a model, noticed, since `mkfs` leaves `lost+found` there. That name no longer counts on a volume. The same script tests it, and was seen to fail without that.

@@ -12,7 +12,7 @@
 
 **Cost.** From the code: a goroutine for each such file during an eviction, and a look at an empty table in each call. Others can still rename the file for 2 s after the undo. That is what is left of X9.
 
-**Test.** In `fsclient`, `TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt` and `TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt`, both seen to fail without the fix. So were `TestAFileThatIsRewrittenJustAfterAnEvictionCanBePublished` and `mount.TestASuccessorTellsOfTheWritesThatAnEvictionHasLost`. The news of a close has no test. Both finders' scripts pass.
+**Test.** In `fsclient`, `TestAFileThatAnEvictionLeftShortCannotBePublishedAfterIt` and `TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt`, both seen to fail without the fix. So were `TestAFileThatIsRewrittenJustAfterAnEvictionCanBePublished` and `mount.TestASuccessorTellsOfTheWritesThatAnEvictionHasLost`. So was `client.TestAFileThatIsClosedInAnEvictionDoesNotCountAsLeftOpen`, for the news of a close. Both finders' scripts pass.
 
 A third tester, a model, unmounted the worker just after the undo, which dropped the loss. A client now tells of it as it ends, which `TestAClientThatEndsJustAfterAnEvictionTellsOfItsLostWrite` shows. A mount that ends while it is still evicted cannot.
 That tester also crashed the mount early in the eviction. Its successor knew no level, and so owed nothing, while it trusted the owner's mark. It now owes the loss whatever the level, and looks at that only when it tells. `mount.TestASuccessorThatIsShutOutFromItsStartTellsOfLostWrites` failed without that.

@@ -10,4 +10,4 @@
 
 **Cost.** From the code: the clone of a file of over 4 GiB that does not fit may be refused only at its end.
 
-**Test.** `trees.TestACloneThatJustFitsItsQuotaOutlivesItsNode`, seen to fail without the two changes. No test stages the late name alone.
+**Test.** `trees.TestACloneThatJustFitsItsQuotaOutlivesItsNode`, seen to fail without the two changes. `TestACloneStartsAfreshIfAnEarlierRunsCopyTakesItsRoom` stages the late name alone, and fails without the fresh start.
