@@ -52,12 +52,19 @@ Another reviewer, a model, replaced the judge's excuse for a lost mark with evid
 The excuse had also gone by a flush that the judge itself makes after the salvage. With that mistake, seed 4060001 failed in 2 of 17 runs. Without it, that seed and 1060115 each passed 30 times.
 With the second time forced back to the first start on shards with short files, the new judge failed 9 of 60 seeds and the old one 8, and neither passed a time that was too early. So that trial showed no gap in the old judge.
 
+That judge was still loose in two ways. It never saw the mark made, and it looked for a lost one only to excuse an early time. It now demands that a short file refuses a link once its writer has heard, and weighs a lost mark as any other acknowledged change.
+We staged a loss by leaving marks out of a shard's last change, so that a salvage claimed to have kept them. The looser judge passed 10 runs of 10 of those two seeds, and the new one failed 8. Without the staging it passed all 10. It also fails if links to short files are allowed, which `disaster.TestSomeSeedFailsWithoutEachRule` shows.
+
 Seed 800310 ran out of the two minutes that its cold audit has, in 5 of 6 runs. Nothing hung: the files took 36 s, the search of the audit log 58 s, and the three snapshots 35 s.
 The search lists 780 objects twice, in pages of three at 100 ms each. Its second listing is new, and finds the moves that happen during a search. Listing only the latest keys would not help here, since clocks may differ by longer than the run.
-So the test asks for more than its bucket can do. With the show audited beside the rest, under the same deadline, the seed passed 3 runs of 3. A reviewer, a model, found that looser by up to 58 s, so it was undone, and the seed still fails.
+So the test asks for more than its bucket can do. With the show audited beside the rest, under the same deadline, the seed passed 3 runs of 3. A reviewer, a model, found that looser by up to 58 s, so it was undone.
+We then added the bucket's mean time for the second listing alone, as the part that was new. Two runs of two still failed, since the snapshots can take over 50 s by themselves, and the first listing is as much the test's own doing.
+Now the search comes last. Everything else must end within the two minutes, and only the search gets more: the mean time of two listings, by the count of the log's objects. That is nothing for a bucket with ordinary pages. The seed passed 3 runs of 3, with 27 to 74 s to spare.
 
 Seed 801848 did not settle within two minutes, in 3 of 4 runs. Four separate faults had struck one node, so it was kept out for 160 s, as [the reference](../docs/reference/operations.md) says. The cluster was healthy and balanced meanwhile.
 So the test is wrong. With a wait for the rest of that time, the seed passed 3 runs of 3. But the reviewer saw that false strikes would then excuse themselves, so that was undone too. A right test must count the faults that each node has had.
+The simulator now does, for each boot. A fault can earn one strike, or two if it is the first, and one that has brought none by the next settling is forgotten. A node with no more strikes than that may return late, by as much as its exclusion exceeds the 80 s that fitted before. All else must have recovered within the two minutes.
+The seed had failed 5 of 11 runs just before, and then passed 8 of 8, of which at least five needed the longer wait. `simulation.TestOnlyStrikesThatFaultsHaveEarnedExcuseALongerWait` has the false strikes.
 
 Seed 803012 did not settle either. A spot node was drained while it was cut off, and then kept running and waited for an `--undo`. The simulated operator ends such a node only if it has never joined, by reading. The cluster was healthy.
 Simulated freezes had made the cluster forget the node before its drain, and such a node [waits by design](bugs/O121-a-forgotten-node-ignores-sigterm.md). The operator now ends a barred node that is listed as booting. The seed failed in 4 of 23 runs before that, and in none of 18 after.
