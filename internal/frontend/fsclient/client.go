@@ -134,7 +134,7 @@ type Client struct {
 	closings  closings
 	losses    losses
 
-	requests, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
+	requests, fetches, fetchedBytes, freshBytes, earlyAnswers atomic.Uint64
 
 	background *background // or nil
 	writeLanes writeLanes
@@ -303,6 +303,7 @@ func (c *Client) ID() ident.Client { return c.id }
 // Stats counts what the client's caches could not answer.
 type Stats struct {
 	Requests     uint64 // reads and changes sent to owners, not counting retries
+	Fetches      uint64 // pieces of files asked of the nodes' caches or logs, not counting retries and hedges
 	FetchedBytes uint64 // into the cache, read-ahead included
 	FreshBytes   uint64 // those of them that came straight from an owner's log
 	EarlyAnswers uint64 // changes whose replicas answered before the owner did
@@ -313,7 +314,7 @@ func (c *Client) DiskCacheStats() diskcache.Stats { return c.data.disk.Stats() }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
-	return Stats{c.requests.Load(), c.fetchedBytes.Load(), c.freshBytes.Load(), c.earlyAnswers.Load()}
+	return Stats{c.requests.Load(), c.fetches.Load(), c.fetchedBytes.Load(), c.freshBytes.Load(), c.earlyAnswers.Load()}
 }
 
 type providedKey struct{}

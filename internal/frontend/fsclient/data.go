@@ -199,6 +199,7 @@ func (c *Client) fetchFromNodes(name chunk.Name, e *extent, fresh bool) {
 		e.data = c.readFresh(ctx, name, e)
 	}
 	if e.data == nil {
+		c.fetches.Add(1)
 		e.err = c.router.Traced(ctx, func(ctx context.Context) (err error) {
 			e.data, err = c.chunks.Read(ctx, name, e.from, size)
 			return err

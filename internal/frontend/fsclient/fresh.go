@@ -16,6 +16,7 @@ func (c *Client) readFresh(ctx context.Context, name chunk.Name, e *extent) []by
 	if flushed.Load() == id {
 		return nil
 	}
+	c.fetches.Add(1)
 	data := c.chunks.ReadFresh(ctx, name, e.from, e.to-e.from)
 	if data == nil {
 		flushed.Store(id)

@@ -21,13 +21,13 @@ func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
 	from, to := m.open("from", os.O_RDONLY), m.open("to", os.O_RDWR|os.O_CREATE)
 	wantEqual(t, "the block size of an empty file", int(m.stat("to").Blksize), fusedev.MaxIO)
 	wantEqual(t, "the block size of a file with bytes", int(m.stat("from").Blksize), 64<<10)
-	before := m.read()
+	m.read()
 	for copied := 1; copied > 0; {
 		var err error
 		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
 		must(t, err)
 	}
-	if commits := m.read().commits - before.commits; commits > 32 { // The kernel's own pieces would take 129.
+	if commits := m.read().Cost.Commits; commits > 32 { // The kernel's own pieces would take 129.
 		t.Errorf("a copy of nine pieces took %d commits", commits)
 	}
 	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))

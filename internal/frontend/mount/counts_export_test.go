@@ -1,36 +1,47 @@
 package mount
 
 import (
-	"fmt"
-	"sync/atomic"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"context"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
-// CountsXattr reads as the mount's counts of the kernel's requests, and of its own to owners. From its first use no reply has a
-// timeout, so the counts do not depend on time.
-const CountsXattr = "user.counts"
+// AttrTimeout is how long the kernel may keep attributes.
+const AttrTimeout = attrTimeout
 
-// SettlesWithin is how long the mount takes to ask for its lasting leases on a file that has been opened.
-const SettlesWithin = (settledWatches + 1) * watchEvery
+// StopWatches keeps the mounts that are served from now on from leasing open files in the background.
+func StopWatches() { betweenWatches = time.Hour }
 
-func init() {
-	var requests atomic.Uint64
-	for op, handle := range operations {
-		if handle == nil {
-			continue
-		}
-		operations[op] = func(fs *fileSystem, r *request, n *node) error {
-			if r.Op() == fusedev.Getxattr {
-				if in, name := fusedev.Parse[fuse.GetXAttrIn](r); string(name) == CountsXattr+"\x00" {
-					fs.conn.Retire()
-					return replySized(r, in.Size, fmt.Append(nil, requests.Load(), fs.client.Stats().Requests))
-				}
-			}
-			requests.Add(1)
-			return handle(fs, r, n)
-		}
+// Tap shows a test the requests of a mount in its own process.
+type Tap struct {
+	fusedev.Handler
+	conn *fusedev.Conn
+	seen func(fusedev.Opcode)
+}
+
+// TapMounts has each mount that is served from now on tell seen of every request, and send its Tap to the result.
+func TapMounts(seen func(fusedev.Opcode)) <-chan Tap {
+	taps := make(chan Tap)
+	observe = func(handler fusedev.Handler, _ func(string) func(time.Duration)) fusedev.Handler {
+		tap := Tap{handler, handler.(*fileSystem).conn, seen}
+		taps <- tap
+		return tap
 	}
+	return taps
+}
+
+// Handle implements fusedev.Handler.
+func (t Tap) Handle(r *request) {
+	t.seen(r.Op())
+	t.Handler.Handle(r)
+}
+
+// GiveNoTimeouts makes the kernel ask about everything, from now on.
+func (t Tap) GiveNoTimeouts() { t.conn.Retire() }
+
+// AwaitQueued returns once a goroutine has each request that the kernel has queued, as it does a RELEASE.
+func (t Tap) AwaitQueued(ctx context.Context) error {
+	_, err := t.conn.AwaitReleases(ctx, 0, func(uint64) bool { return false })
+	return err
 }

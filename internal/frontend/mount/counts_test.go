@@ -9,135 +9,241 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 )
 
-// cost is the work behind a call.
-type cost struct{ requests, roundTrips, commits int }
+const (
+	kib = 1 << 10
+	// These are small, so that all the tries together leave the shard less than the 8 MiB at which it may flush.
+	frameBytes, textureBytes = 640 * kib, 192 * kib
+)
 
-// meter counts the work of a mount that has a cluster of one shard to itself.
-type meter struct {
-	folder
-	top     *os.File
-	markers folder // on another mount
-	marked  int
+// costs is what each call costs, with the work that it leaves to the background. Every figure is exact. Lower one when a change
+// saves work, and raise none without a reason in the journal. journal/table-of-counts.md says how they are counted.
+var costs = []struct {
+	name  string
+	want  cost
+	stage func(*scene) (call func())
+}{
+	// The columns are the kernel's requests, round trips, commits, syncs on all three journals, and bytes fetched.
+
+	// Changes. The kernel has no timeouts, so it asks about every name and attribute.
+	{"write", cost{1, 1, 1, 6, 0}, onOpenFile((*scene).pwrite)},
+	{"fsync", cost{1, 0, 0, 0, 0}, onOpenFile((*scene).fsync)},
+	{"copy_file_range", cost{2, 1, 1, 6, 0}, onOpenFile((*scene).copyRange)},
+	{"create, close", cost{7, 2, 2, 12, 0}, onOpenFile((*scene).create)},
+	{"create, write, close, rename", cost{15, 4, 4, 24, 0}, onOpenFile((*scene).publish)},
+	{"rename", cost{7, 1, 1, 6, 0}, onOpenFile((*scene).rename)},
+	{"mkdir", cost{4, 1, 1, 6, 0}, onOpenFile((*scene).mkdir)},
+	{"fchmod", cost{1, 1, 1, 6, 0}, onOpenFile((*scene).fchmod)},
+	{"ftruncate", cost{2, 1, 1, 6, 0}, onOpenFile((*scene).ftruncate)},
+	{"lock, unlock", cost{2, 2, 2, 12, 0}, onOpenFile((*scene).lock)},
+
+	// Reads of a file that the mount has just written, also with no timeouts.
+	{"own stat", cost{3, 0, 0, 0, 0}, onOpenFile((*scene).statAt)},
+	{"own failed look-up", cost{2, 0, 0, 0, 0}, onOpenFile((*scene).miss)},
+	{"own open, close", cost{6, 0, 0, 0, 0}, onOpenFile((*scene).reopen)},
+	{"own read", cost{1, 0, 0, 0, 0}, onOpenFile((*scene).pread)},
+
+	// First reads of what another mount has just written, also with no timeouts.
+	{"first open, read, close", cost{7, 2, 0, 0, 5}, firstRead(len(smallText), 4*kib)},
+	{"tile of 8 KiB", cost{1, 1, 0, 0, 12 * kib}, tile},
+	{"fresh frame, one read", cost{7, 2, 0, 0, frameBytes}, firstRead(frameBytes, frameBytes)},
+	{"fresh frame, reads of 32 KiB", cost{26, 5, 0, 0, frameBytes}, firstRead(frameBytes, 32*kib)},
+
+	// Repeated calls on another mount's file, two folders down, where the kernel caches as usual.
+	{"warm stat", cost{4, 0, 0, 0, 0}, warm((*scene).statAt)},
+	{"warm failed look-up", cost{3, 0, 0, 0, 0}, warm((*scene).miss)},
+	{"warm open, read, close", cost{8, 0, 0, 0, 0}, warm((*scene).readWhole)},
+
+	// This comes last, since the owner purges unlinked files at a time of its own.
+	{"unlink", cost{4, 1, 1, 6, 0}, onOpenFile((*scene).unlink)},
 }
 
-func newMeter(t *testing.T) *meter {
-	_, c, a, _ := ownCluster(t)
-	return &meter{folder: a, top: a.open(".", os.O_RDONLY), markers: mountOf(t, c)}
-}
-
-// read takes the log's position from a new file, whose number that is.
-func (m *meter) read() cost {
-	total := m.readMount()
-	m.marked++
-	must(m.t, os.Symlink("marker", m.markers.path(fmt.Sprint(m.marked))))
-	total.commits = int(ident.Ino(m.markers.stat(fmt.Sprint(m.marked)).Ino).Born()) - m.marked
-	return total
-}
-
-// settle lets the mount take its leases on newly opened files, and tell of earlier closes, which it does in the background.
-func (m *meter) settle() {
-	for before, try := -1, 0; try < 10; try++ {
-		now := m.readMount().roundTrips
-		if now == before {
-			return
+func TestCommonCallsCostWhatTheTableSays(t *testing.T) {
+	m := newMeter(t)
+	for _, row := range costs {
+		if got := m.measure(row.name, row.stage); got.Cost != row.want {
+			t.Errorf("%q has %v in the table, but now has %v, with the requests %v", row.name, row.want, got.Cost, got.Requests)
 		}
-		before = now
-		time.Sleep(mount.SettlesWithin)
 	}
 }
 
-func (m *meter) readMount() (total cost) {
-	text := make([]byte, 64)
-	n, err := unix.Fgetxattr(int(m.top.Fd()), mount.CountsXattr, text)
-	must(m.t, err)
-	_, err = fmt.Sscan(string(text[:n]), &total.requests, &total.roundTrips)
-	must(m.t, err)
-	return total
+// measure makes a call in one new folder after another, until some in a row have cost the same. It never sees the table.
+// So a timer's stray message cannot fail a row, and a call whose cost varies cannot pass.
+func (m *meter) measure(name string, stage func(*scene) func()) reading {
+	const inARow = 5
+	var seen []cost
+	for agreed, began := 0, time.Now(); time.Since(began) < 2*time.Minute; {
+		s := &scene{meter: m, sub: fmt.Sprint(name, " ", len(seen))}
+		call := stage(s)
+		m.read()
+		call()
+		got, took := m.read(), time.Since(s.entered)
+		s.leave()
+		if len(seen) > 0 && got.Cost != seen[len(seen)-1] {
+			agreed = 0
+		}
+		seen = append(seen, got.Cost)
+		// A machine that is this slow lets leases and timeouts change under the call.
+		if took >= mount.AttrTimeout {
+			continue
+		}
+		if agreed++; agreed == inARow {
+			if len(seen) > inARow {
+				m.t.Logf("%q took %d tries: %v", name, len(seen), seen)
+			}
+			return got
+		}
+	}
+	m.t.Fatalf("%q has no steady cost, or never ends within %v: %v", name, mount.AttrTimeout, seen)
+	return reading{}
 }
 
-// countedCall makes a call in a folder, on a file there that has bytes, and that is open as fd.
-type countedCall func(dir int, name string, fd int) error
-
-// measure returns the rounded mean cost of a call, which leaves out the reading of the counts and any renewal.
-func (m *meter) measure(call countedCall) cost {
-	const calls = 32
-	sub := fmt.Sprint("try", m.marked)
-	must(m.t, os.Mkdir(m.path(sub), 0o755))
-	dir := m.open(sub, os.O_RDONLY)
-	defer dir.Close()
-	var files [calls]int
-	for i := range files {
-		file := m.open(fmt.Sprint(sub, "/", i), os.O_RDWR|os.O_CREATE)
-		defer file.Close()
-		writeAt(m.t, file, 0, "bytes")
-		files[i] = int(file.Fd())
-	}
-	m.settle()
-	dirFD, before := int(dir.Fd()), m.read()
-	for i, fd := range files {
-		must(m.t, call(dirFD, fmt.Sprint(i), fd))
-	}
-	after := m.read()
-	mean := func(total int) int { return (total + calls/2) / calls }
-	return cost{mean(after.requests - before.requests), mean(after.roundTrips - before.roundTrips), mean(after.commits - before.commits)}
+// scene is one try of a call, on a file in a new folder.
+type scene struct {
+	*meter
+	sub     string // the folder
+	entered time.Time
+	dir     int    // the folder, on the mount that is measured
+	name    string // the file's, from there
+	fd      int    // the file, if it is open
+	opened  []int
 }
 
-func openAndClose(dir int, name string, flags int) error {
+const smallText = "bytes"
+
+// enter opens the folder on the mount that is to be measured.
+func (s *scene) enter(on folder) {
+	s.entered = time.Now()
+	s.dir = s.keepOpen(unix.AT_FDCWD, on.path(s.sub), unix.O_PATH)
+}
+
+func (s *scene) openAt(dir int, name string, flags int) int {
 	fd, err := unix.Openat(dir, name, flags|unix.O_CLOEXEC, 0o644)
-	if err != nil {
-		return err
+	must(s.t, err)
+	return fd
+}
+
+func (s *scene) keepOpen(dir int, name string, flags int) int {
+	s.opened = append(s.opened, s.openAt(dir, name, flags))
+	return s.opened[len(s.opened)-1]
+}
+
+func (s *scene) leave() {
+	for _, fd := range s.opened {
+		must(s.t, unix.Close(fd))
 	}
-	return unix.Close(fd)
+}
+
+// onOpenFile stages a call on a file that the mount has just made, written and read, and has open.
+func onOpenFile(call func(*scene)) func(*scene) func() {
+	return func(s *scene) func() {
+		must(s.t, os.Mkdir(s.path(s.sub), 0o755))
+		s.enter(s.folder)
+		s.name = "file"
+		s.fd = s.keepOpen(s.dir, s.name, unix.O_RDWR|unix.O_CREAT)
+		must(s.t, errorOf(unix.Pwrite(s.fd, []byte(smallText), 0)))
+		s.pread()
+		return func() { call(s) }
+	}
+}
+
+// plant has one mount write a file, and then enters the other.
+func (s *scene) plant(writer, reader folder, dirs, text string) {
+	must(s.t, os.MkdirAll(writer.path(s.sub+"/"+dirs), 0o755))
+	s.name = dirs + "file"
+	writer.write(s.sub+"/"+s.name, text)
+	s.settle()
+	s.enter(reader)
+}
+
+func warm(call func(*scene)) func(*scene) func() {
+	return func(s *scene) func() {
+		s.plant(s.folder, s.caching, "a/b/", smallText)
+		for range 3 {
+			call(s)
+		}
+		return func() { call(s) }
+	}
+}
+
+// firstRead stages the reading of a whole file that is still in the journals.
+func firstRead(size, piece int) func(*scene) func() {
+	return func(s *scene) func() {
+		text := randomText(1, size)
+		s.plant(s.caching, s.folder, "", text)
+		s.miss() // so that the folder is warm
+		return func() { s.readInPieces(text, piece) }
+	}
+}
+
+// tile stages an unaligned read in the middle of a texture, of which the mount has read only the header.
+func tile(s *scene) func() {
+	text := randomText(1, textureBytes)
+	s.plant(s.caching, s.folder, "", text)
+	s.fd = s.keepOpen(s.dir, s.name, unix.O_RDONLY)
+	s.check(s.fd, text, 0, kib)
+	return func() { s.check(s.fd, text, 100_001, 8*kib) }
+}
+
+func (s *scene) check(fd int, text string, offset, length int) {
+	got := make([]byte, length)
+	count, err := unix.Pread(fd, got, int64(offset))
+	if must(s.t, err); string(got[:count]) != text[offset:min(offset+length, len(text))] {
+		s.t.Fatalf("%d bytes at %d are wrong", length, offset)
+	}
+}
+
+func (s *scene) readInPieces(text string, piece int) {
+	fd := s.openAt(s.dir, s.name, unix.O_RDONLY)
+	for offset := 0; offset < len(text); offset += piece {
+		s.check(fd, text, offset, piece)
+	}
+	must(s.t, unix.Close(fd))
+}
+
+func (s *scene) statAt() { must(s.t, unix.Fstatat(s.dir, s.name, new(unix.Stat_t), 0)) }
+func (s *scene) miss() {
+	wantError(s.t, unix.Faccessat(s.dir, s.name+".absent", unix.F_OK, 0), unix.ENOENT)
+}
+func (s *scene) reopen()    { must(s.t, unix.Close(s.openAt(s.dir, s.name, unix.O_RDONLY))) }
+func (s *scene) pread()     { s.check(s.fd, smallText, 0, len(smallText)) }
+func (s *scene) readWhole() { s.readInPieces(smallText, 4*kib) }
+func (s *scene) pwrite()    { must(s.t, errorOf(unix.Pwrite(s.fd, make([]byte, 8*kib), 5))) }
+func (s *scene) fsync()     { must(s.t, unix.Fsync(s.fd)) }
+func (s *scene) rename()    { must(s.t, unix.Renameat(s.dir, s.name, s.dir, "new")) }
+func (s *scene) unlink()    { must(s.t, unix.Unlinkat(s.dir, s.name, 0)) }
+func (s *scene) mkdir()     { must(s.t, unix.Mkdirat(s.dir, "new", 0o755)) }
+func (s *scene) fchmod()    { must(s.t, unix.Fchmod(s.fd, 0o600)) }
+func (s *scene) ftruncate() { must(s.t, unix.Ftruncate(s.fd, 1)) }
+
+func (s *scene) copyRange() {
+	must(s.t, errorOf(unix.CopyFileRange(s.fd, new(int64(0)), s.fd, new(int64(5)), 5, 0)))
+}
+
+func (s *scene) lock() {
+	must(s.t, unix.Flock(s.fd, unix.LOCK_EX|unix.LOCK_NB))
+	s.settle()
+	must(s.t, unix.Flock(s.fd, unix.LOCK_UN|unix.LOCK_NB))
+}
+
+const toCreate = unix.O_WRONLY | unix.O_CREAT | unix.O_TRUNC
+
+func (s *scene) create() {
+	fd := s.openAt(s.dir, "new", toCreate)
+	s.settle()
+	must(s.t, unix.Close(fd))
+}
+
+func (s *scene) publish() {
+	fd := s.openAt(s.dir, "new.tmp", toCreate)
+	s.settle()
+	err := errorOf(unix.Write(fd, make([]byte, 4*kib)))
+	s.settle()
+	must(s.t, errors.Join(err, unix.Close(fd)))
+	s.settle()
+	must(s.t, unix.Renameat(s.dir, "new.tmp", s.dir, "new"))
 }
 
 func errorOf(_ int, err error) error { return err }
-
-// A starved machine can only add work, as when a lease runs out. So a call passes once any try has the cost that is stated here.
-// Lower a figure when a change saves work, and raise none without a reason in the journal.
-func TestCommonCallsCostNoMoreThanTheyDid(t *testing.T) {
-	m := newMeter(t)
-	block := make([]byte, 8<<10)
-	for _, c := range []struct {
-		name string
-		want cost
-		call countedCall
-	}{
-		{"stat", cost{3, 0, 0}, func(dir int, name string, _ int) error { return unix.Fstatat(dir, name, new(unix.Stat_t), 0) }},
-		{"a failed look-up", cost{2, 0, 0}, func(dir int, name string, _ int) error {
-			if err := unix.Faccessat(dir, name+".absent", unix.F_OK, 0); !errors.Is(err, unix.ENOENT) {
-				return errors.Join(err, errors.New("the name is not absent"))
-			}
-			return nil
-		}},
-		{"open and close", cost{6, 0, 0}, func(dir int, name string, _ int) error { return openAndClose(dir, name, unix.O_RDONLY) }},
-		{"read", cost{1, 0, 0}, func(_ int, _ string, fd int) error { return errorOf(unix.Pread(fd, block[:5], 0)) }},
-		{"write", cost{1, 1, 1}, func(_ int, _ string, fd int) error { return errorOf(unix.Pwrite(fd, block, 5)) }},
-		{"fsync", cost{1, 0, 0}, func(_ int, _ string, fd int) error { return unix.Fsync(fd) }},
-		{"copy_file_range", cost{2, 1, 1}, func(_ int, _ string, fd int) error {
-			return errorOf(unix.CopyFileRange(fd, new(int64(0)), fd, new(int64(5)), 5, 0))
-		}},
-		{"create and close", cost{7, 2, 2}, func(dir int, name string, _ int) error {
-			return openAndClose(dir, name+".new", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
-		}},
-		{"rename", cost{7, 1, 1}, func(dir int, name string, _ int) error { return unix.Renameat(dir, name, dir, name+".new") }},
-		{"unlink", cost{4, 1, 1}, func(dir int, name string, _ int) error { return unix.Unlinkat(dir, name, 0) }},
-		{"mkdir", cost{4, 1, 1}, func(dir int, name string, _ int) error { return unix.Mkdirat(dir, name+".new", 0o755) }},
-		{"fchmod", cost{1, 1, 1}, func(_ int, _ string, fd int) error { return unix.Fchmod(fd, 0o600) }},
-		{"ftruncate", cost{2, 1, 1}, func(_ int, _ string, fd int) error { return unix.Ftruncate(fd, 1) }},
-		{"lock and unlock", cost{2, 2, 2}, func(_ int, _ string, fd int) error {
-			return errors.Join(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.Flock(fd, unix.LOCK_UN|unix.LOCK_NB))
-		}},
-	} {
-		got := m.measure(c.call)
-		for try := 1; got != c.want && try < 10; try++ {
-			got = m.measure(c.call)
-		}
-		if got != c.want {
-			t.Errorf("%s costs %+v, and did cost %+v", c.name, got, c.want)
-		}
-	}
-}

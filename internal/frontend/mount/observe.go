@@ -23,7 +23,8 @@ type observed struct {
 	observers map[fusedev.Opcode]func(time.Duration)
 }
 
-func observe(handler fusedev.Handler, observer func(op string) func(time.Duration)) fusedev.Handler {
+// observe is a variable so that a test can count every request.
+var observe = func(handler fusedev.Handler, observer func(op string) func(time.Duration)) fusedev.Handler {
 	if observer == nil {
 		return handler
 	}
