@@ -166,6 +166,9 @@ func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
 		"render-night --peak 6":                         "above the 6 nodes",
 		"render-night --addr 127.0.0.1:1":               "need --credential",
 		"first-stat --mount A":                          "needs two mounts",
+		"all --mount A,A --rows stat,nap":               `no row "nap"`,
+		"all --mount A,A --name A/no/run":               "cannot save a report",
+		"compare A/run-1.json":                          "no such file",
 		"small-files --mount A --verify":                "need a --tree",
 	} {
 		line := strings.NewReplacer("SHARE", "--tree t --start-at 2999-01-01T00:00:00Z", "SEED", "--seed 1", "A", dir, "B", other).Replace(strings.ReplaceAll(args, "MB", "mb"))
@@ -174,4 +177,27 @@ func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
 		}
 	}
 	checkEmpty(t, dir)
+}
+
+func TestChosenRowsAreSavedAndCompared(t *testing.T) {
+	t.Parallel()
+	dir, out := t.TempDir(), t.TempDir()
+	for _, name := range []string{"old", "new", "old"} {
+		succeed(t, "all --mount %[1]s,%[1]s --sync --rows tree,write,crowded-folder --files 20 --bytes 1MiB --threads 2 --duration 1m --name %s/%s", dir, out, name)
+	}
+	checkEmpty(t, dir)
+	text := succeed(t, "compare %[1]s/old-1.json %[1]s/new-1.json %[1]s/old-2.json", out)
+	for _, want := range []string{"| new against old |\n", "| write | p99 |", "| rm-r | time |", "mean of 1 load**", "- old: 2 runs on 2 mounts with O_SYNC"} {
+		if !strings.Contains(text, want) || strings.Contains(text, "mkdir") {
+			t.Errorf("want %q and no mkdir in:\n%s", want, text)
+		}
+	}
+	for contents, want := range map[string]string{`{"results": [{}]}`: "failed a gate", `{"passed": true}`: "has no results", `text`: "has no results"} {
+		if err := os.WriteFile(out+"/bad.json", []byte(contents), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := shoalBench(t.Context(), "compare %s/bad.json", out); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", contents, err, want)
+		}
+	}
 }

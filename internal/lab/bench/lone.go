@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -25,10 +26,15 @@ import (
 
 const pingTimeout = 10 * time.Second
 
+// floorFlags say how to time the bare operations of a change.
+type floorFlags struct {
+	site siteFlags
+	disk string
+}
+
 type loneFlags struct {
-	site   siteFlags
+	floorFlags
 	rounds int
-	disk   string
 	json   string
 }
 
@@ -51,11 +57,43 @@ func loneCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	f.site.register(flags)
-	flags.Lookup("zone").Usage = "the `zone` of the first mount (default: as a local cluster has it)"
+	f.registerFloor(flags)
 	flags.IntVar(&f.rounds, "rounds", 25, "how often each call is made in each of 24 folders")
-	flags.StringVar(&f.disk, "disk", "", "time syncs in this `folder`, on a disk like a journal's (default: a local cluster's own)")
 	flags.StringVar(&f.json, "json", "", "save the figures in this `file`")
 	return command
+}
+
+// registerFloor follows the site's register.
+func (f *floorFlags) registerFloor(flags *pflag.FlagSet) {
+	flags.Lookup("zone").Usage = "the `zone` of the first mount (default: as a local cluster has it)"
+	flags.StringVar(&f.disk, "disk", "", "time syncs in this `folder`, on a disk like a journal's (default: a local cluster's own)")
+}
+
+// floor returns the least that a durable write through the first mount could take, or zero if the site does not show it.
+func (f *floorFlags) floor(ctx context.Context, s *site) (_ time.Duration, err error) {
+	if s.watcher == nil || s.clients > 0 || f.journalDisk(s) == "" {
+		return 0, nil
+	}
+	var options lone.Options
+	hangUp, err := f.addCluster(ctx, s, &options)
+	if err != nil {
+		return 0, err
+	}
+	defer hangUp()
+	sync, end, err := lone.Sync(f.journalDisk(s))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, end()) }()
+	return lone.Floor(ctx, append(options.Bare, sync))
+}
+
+// journalDisk returns a folder in which to time syncs, or "".
+func (f *floorFlags) journalDisk(s *site) string {
+	if f.disk == "" && s.local != nil {
+		return s.local.Dir()
+	}
+	return f.disk
 }
 
 func (f *loneFlags) run(ctx context.Context, command *cobra.Command, console *console) error {
@@ -108,11 +146,7 @@ func (f *loneFlags) run(ctx context.Context, command *cobra.Command, console *co
 
 // ownMachine lists the bare operations that this machine can time by itself.
 func (f *loneFlags) ownMachine(s *site) (starts []func() (lone.Bare, func() error, error)) {
-	disk := f.disk
-	if s.local != nil {
-		disk = cmp.Or(disk, s.local.Dir())
-	}
-	if disk != "" {
+	if disk := f.journalDisk(s); disk != "" {
 		starts = append(starts, func() (lone.Bare, func() error, error) { return lone.Sync(disk) })
 	}
 	if fusedev.Available() == nil {
@@ -122,7 +156,7 @@ func (f *loneFlags) ownMachine(s *site) (starts []func() (lone.Bare, func() erro
 }
 
 // addCluster has a run find the owners, and time a round trip to each node from where the first mount is.
-func (f *loneFlags) addCluster(ctx context.Context, s *site, options *lone.Options) (hangUp func(), _ error) {
+func (f *floorFlags) addCluster(ctx context.Context, s *site, options *lone.Options) (hangUp func(), _ error) {
 	var zone ident.Zone
 	var network wire.Network = wire.TCP{}
 	credentialFile := f.site.adminCredential

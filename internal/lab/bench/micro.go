@@ -20,7 +20,7 @@ import (
 const leastClientCache = 4 << 20
 
 type microFlags struct {
-	site      siteFlags
+	floorFlags
 	options   micro.Options
 	workloads []micro.Workload
 	keep      bool
@@ -29,21 +29,26 @@ type microFlags struct {
 	startAt   string
 }
 
+// beforeSeed parts a file's setting from its seed.
+const beforeSeed = "; seed "
+
 // microFile is the JSON file of some workloads.
 type microFile struct {
 	Version int            `json:"version"`
 	Passed  bool           `json:"passed"`
 	Setting string         `json:"setting"`
+	Shape   uint64         `json:"shape,omitempty"`
 	Results []micro.Result `json:"results"`
 }
 
 func microCommands() []*cobra.Command {
-	all, _ := microCommand("all", "Run the workloads that are compared with other file systems, into one table", micro.Table()...)
-	commands := []*cobra.Command{all, smallFilesCommand(), loadsCommand("loads", "Run four kinds of render task back to back, into one table", micro.Loads()...)}
+	loads, _ := loadsCommand("loads", "Run four kinds of render task back to back, into one table", micro.Loads()...)
+	commands := []*cobra.Command{allCommand(), compareCommand(), smallFilesCommand(), loads}
 	for _, load := range micro.Loads() {
-		commands = append(commands, loadsCommand(load.Name, "Measure tasks that "+load.About, load))
+		command, _ := loadsCommand(load.Name, "Measure tasks that "+load.About, load)
+		commands = append(commands, command)
 	}
-	for _, workload := range append(micro.Table(), micro.Metadata(), micro.Lookups(), micro.EmptyFiles(), micro.CachedRead()) {
+	for _, workload := range append(micro.Basics(), micro.Metadata(), micro.Lookups(), micro.EmptyFiles(), micro.CachedRead()) {
 		command, _ := microCommand(workload.Name, "Measure: "+workload.About, workload)
 		commands = append(commands, command)
 	}
@@ -71,10 +76,10 @@ func microCommand(name, short string, workloads ...micro.Workload) (*cobra.Comma
 	return command, f
 }
 
-func loadsCommand(name, short string, loads ...micro.Workload) *cobra.Command {
+func loadsCommand(name, short string, loads ...micro.Workload) (*cobra.Command, *microFlags) {
 	command, f := microCommand(name, short, loads...)
 	command.Flags().Uint64Var(&f.options.Shape, "shape", 0, "draw the tasks' sizes from this `number` (default: the usual sizes)")
-	return command
+	return command, f
 }
 
 func smallFilesCommand() *cobra.Command {
@@ -149,11 +154,18 @@ func (f *microFlags) run(ctx context.Context, command *cobra.Command, console *c
 		if !f.keep {
 			defer func() { err = errors.Join(err, s.removeTree(ctx, console, options.Targets[0], options.Tree)) }()
 		}
-		file := microFile{Version: 1, Setting: fmt.Sprintf("%d %s; %s; seed %d", len(options.Targets), s.via(), s.machine(), options.Seed)}
+		file := microFile{Version: 1, Shape: options.Shape, Setting: fmt.Sprintf("%d %s; %s%s%d", len(options.Targets), s.via(), s.machine(), beforeSeed, options.Seed)}
 		var verdict referee.Verdict
 		for _, workload := range f.workloads {
+			if workload.Group == micro.Tree && s.clients > 0 {
+				console.step("%s is left out, since other programs cannot use a Go client", workload.Name)
+				continue
+			}
 			console.step("%s: %s", workload.Name, workload.About)
 			result, err := workload.Run(ctx, options)
+			if err == nil && workload.HasFloor {
+				result.Floor, err = f.floor(ctx, s)
+			}
 			if err != nil {
 				return err
 			}

@@ -129,6 +129,16 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	return r.result(), context.Cause(ctx)
 }
 
+// Floor times the bare operations alone, and returns what a Result's Floor would be.
+func Floor(ctx context.Context, bare []Bare) (time.Duration, error) {
+	const rounds = 25
+	r := &run{Options: Options{Bare: bare}, times: map[string]map[Place][]time.Duration{}}
+	for round := 0; round < warmRounds+rounds && r.Err(ctx) == nil; round++ {
+		r.timeBare(round)
+	}
+	return r.result().Floor, r.Err(ctx)
+}
+
 func (r *run) setUp(tree referee.Tree) bool {
 	for i := range folders {
 		f := &folder{dir: fmt.Sprintf("%s/folder%d", r.Tree, i)}
@@ -207,15 +217,7 @@ func (r *run) check(tree referee.Tree, f *folder) bool {
 	for round := range rounds {
 		want = append(want, f.name("dir", round))
 	}
-	entries, ok := tree.List(f.dir)
-	var listed []string
-	for _, entry := range entries {
-		listed = append(listed, f.dir+"/"+entry.Name)
-	}
-	slices.Sort(listed)
-	if slices.Sort(want); ok && !slices.Equal(listed, want) {
-		r.Fail(referee.Stale, "%s lists %d names that are not the %d that it has", f.dir, len(listed), len(want))
-	}
+	tree.CheckList(f.dir, want)
 	if mode, ok := tree.Lstat(f.log); ok && mode != modeIn(rounds-1) {
 		r.Fail(referee.Stale, "%s has the mode %o after %o was acknowledged", f.log, mode, modeIn(rounds-1))
 	}

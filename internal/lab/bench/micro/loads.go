@@ -19,10 +19,10 @@ import (
 // Loads returns four kinds of render task, each run back to back. Options.Shape varies their sizes.
 func Loads() []Workload {
 	return []Workload{
-		{Name: "job-starts", About: "start Python and open a scene's layers", threads: 16, run: jobStarts},
-		{Name: "republished-tiles", About: "read tiles of textures that are being republished, and write a frame in small pieces", threads: 16, run: republishedTiles},
-		{Name: "fresh-frames", About: "read frames that others have just written, and write one", TwoViews: true, threads: 16, run: freshFrames},
-		{Name: "crowded-folder", About: "create files under locks in one folder, with many other tasks and a watcher", threads: 64, files: 100_000, run: crowdedFolder},
+		{Name: "job-starts", About: "start Python and open a scene's layers", Group: Tasks, threads: 16, run: jobStarts},
+		{Name: "republished-tiles", About: "read tiles of textures that are being republished, and write a frame in small pieces", Group: Tasks, threads: 16, run: republishedTiles},
+		{Name: "fresh-frames", About: "read frames that others have just written, and write one", Group: Tasks, TwoViews: true, threads: 16, run: freshFrames},
+		{Name: "crowded-folder", About: "create files under locks in one folder, with many other tasks and a watcher", Group: Tasks, threads: 64, files: 100_000, run: crowdedFolder},
 	}
 }
 

@@ -32,14 +32,29 @@ type Options struct {
 	ServerOps func(context.Context) (int64, error)
 }
 
+// Group says which figures of a workload are compared.
+type Group string
+
+// The groups.
+const (
+	Calls   Group = "calls"   // the median and the p99
+	Tree    Group = "tree"    // the time of one program
+	Tasks   Group = "loads"   // tasks a second, and their p99
+	Streams Group = "streams" // bytes a second
+)
+
 // Workload is one row of the table.
 type Workload struct {
 	Name  string
 	About string
+	Group Group // If it is empty, operations a second are compared.
 	// TwoViews workloads mean nothing on a single target. Uncached ones want targets that cache nothing.
 	TwoViews, Uncached bool
+	// HasFloor is set if an operation is one durable write, which takes at least a round trip and a sync.
+	HasFloor bool
 
 	threads, files int
+	oneMount       bool // all its threads use the same target
 	run            func(*session)
 }
 
@@ -54,27 +69,38 @@ type Result struct {
 	P50        time.Duration `json:"p50_ns"`
 	P99        time.Duration `json:"p99_ns"`
 	Max        time.Duration `json:"max_ns"`
+	// Floor is the least that an operation could take, or zero if that is not known.
+	Floor time.Duration `json:"floor_ns,omitempty"`
 	// ServerOps is nil if the cluster could not be asked.
 	ServerOps *int64          `json:"server_ops,omitempty"`
 	Verdict   referee.Verdict `json:"verdict"`
+}
+
+// OverFloor returns the median as a multiple of the floor, or zero if that is not known.
+func (r Result) OverFloor() float64 {
+	if r.Floor == 0 {
+		return 0
+	}
+	return float64(r.P50) / float64(r.Floor)
 }
 
 // session is one run of one workload.
 type session struct {
 	Options
 	referee.Referee
-	ctx    context.Context
-	dir    string
-	about  string // the operation, if it depends on the shape
-	result Result
+	ctx      context.Context
+	oneMount bool
+	dir      string
+	about    string // the operation, if it depends on the shape
+	result   Result
 }
 
 // Run sets the workload up, measures it, and verifies what it wrote. Failed gates are in the result, not the error.
 func (w Workload) Run(ctx context.Context, options Options) (Result, error) {
 	options.Threads, options.Files = cmp.Or(options.Threads, w.threads), cmp.Or(options.Files, w.files)
-	s := &session{Options: options, ctx: ctx, dir: options.Tree + "/" + w.Name}
+	s := &session{Options: options, ctx: ctx, oneMount: w.oneMount, dir: options.Tree + "/" + w.Name}
 	w.run(s)
-	s.result.Name, s.result.About, s.result.Threads, s.result.Verdict = w.Name, cmp.Or(s.about, w.About), s.Threads, s.Verdict()
+	s.result.Name, s.result.About, s.result.Verdict = w.Name, cmp.Or(s.about, w.About), s.Verdict()
 	return s.result, context.Cause(ctx)
 }
 
@@ -84,7 +110,15 @@ func (s *session) file(name string, size int64) (string, pattern.Stream, int64) 
 
 // writer is the first target and readers are the others, or the same if there is no other.
 func (s *session) writer() []target.FS  { return s.Targets[:1] }
-func (s *session) readers() []target.FS { return s.Targets[min(1, len(s.Targets)-1):] }
+func (s *session) readers() []target.FS { return s.share(s.Targets[min(1, len(s.Targets)-1):]) }
+
+// share returns those of some targets that the threads may use.
+func (s *session) share(targets []target.FS) []target.FS {
+	if s.oneMount {
+		return targets[:1]
+	}
+	return targets
+}
 
 // each does work that is not measured, unless something has already failed.
 func (s *session) each(targets []target.FS, items int, work func(i int, tree referee.Tree)) {
@@ -98,6 +132,16 @@ const unlimited = 1 << 62
 // measure runs operations 0, 1, ... until the time or the limit is reached or one fails, and returns how many ran.
 // Thread i uses target i, counting round.
 func (s *session) measure(targets []target.FS, limit int, operation func(thread, i int, tree referee.Tree) bool) int {
+	return s.measureOpened(targets, limit, func(thread int, tree referee.Tree) (func(int) bool, func() bool, bool) {
+		return func(i int) bool { return operation(thread, i, tree) }, func() bool { return true }, true
+	})
+}
+
+// opener readies one thread's operation. Neither it nor the end is measured.
+type opener func(thread int, tree referee.Tree) (operation func(i int) bool, end func() bool, ok bool)
+
+// measureOpened is measure for operations on a file that each thread keeps open.
+func (s *session) measureOpened(targets []target.FS, limit int, open opener) int {
 	if s.Err(s.ctx) != nil {
 		return 0
 	}
@@ -121,14 +165,21 @@ func (s *session) measure(targets []target.FS, limit int, operation func(thread,
 		defer time.AfterFunc(s.Duration, stop).Stop()
 	}
 	s.Run(s.ctx, s.Threads, func(thread int, caller *referee.Caller) {
-		tree, mine := caller.On(targets[thread%len(targets)]), newHistogram()
+		operation, end, ok := open(thread, caller.On(targets[thread%len(targets)]))
+		if !ok {
+			stop()
+			return
+		}
+		defer end()
+		caller.Take()
+		mine := newHistogram()
 		var sum referee.Usage
 		for !over.Load() {
 			i := int(taken.Add(1)) - 1
 			if i >= limit {
 				break
 			}
-			if !operation(thread, i, tree) {
+			if !operation(i) {
 				stop()
 			}
 			usage := caller.Take()
@@ -145,7 +196,7 @@ func (s *session) measure(targets []target.FS, limit int, operation func(thread,
 	mu.Lock()
 	defer mu.Unlock()
 	s.result = Result{
-		Operations: latencies.TotalCount(), Bytes: total.Read + total.Written, Elapsed: max(lastEnd.Sub(began), 0),
+		Threads: min(s.Threads, limit), Operations: latencies.TotalCount(), Bytes: total.Read + total.Written, Elapsed: max(lastEnd.Sub(began), 0),
 		P50: time.Duration(latencies.ValueAtQuantile(50)), P99: time.Duration(latencies.ValueAtQuantile(99)), Max: time.Duration(latencies.Max()),
 	}
 	if s.Threads == 1 {
@@ -173,7 +224,8 @@ func (s *session) measureWrites(limit int, write func(thread, i int, tree refere
 	}
 	var mu sync.Mutex // guards files
 	var files []written
-	s.measure(s.Targets, limit, func(thread, i int, tree referee.Tree) bool {
+	writers := s.share(s.Targets)
+	s.measure(writers, limit, func(thread, i int, tree referee.Tree) bool {
 		file, ok := write(thread, i, tree)
 		mu.Lock()
 		defer mu.Unlock()
@@ -184,7 +236,7 @@ func (s *session) measureWrites(limit int, write func(thread, i int, tree refere
 	all := files
 	mu.Unlock()
 	s.each(s.Targets, len(all), func(i int, tree referee.Tree) {
-		all[i].Check(tree.On(s.Targets[(all[i].thread+1)%len(s.Targets)]))
+		all[i].Check(tree.On(s.Targets[(all[i].thread%len(writers)+1)%len(s.Targets)]))
 	})
 	return len(all)
 }

@@ -3,6 +3,7 @@ package micro
 import (
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/lab/bench/program"
@@ -17,22 +18,6 @@ const (
 	largeSize = 64 << 20
 )
 
-// Table returns the workloads that are compared with other file systems.
-func Table() []Workload {
-	return []Workload{
-		{Name: "stat", About: "warm stat, depth 8", threads: 1, run: warmStat},
-		{Name: "miss", About: "warm failed look-up, depth 8", threads: 1, run: warmMiss},
-		{Name: "first-stat", About: "first stat of another mount's file", TwoViews: true, threads: 1, files: 2000, run: firstStat},
-		{Name: "create", About: "create, 4 KiB, fsync, rename", threads: 1, files: 100_000, run: creates(false)},
-		{Name: "create-own", About: "create, 4 KiB, fsync, rename; a directory for each thread", threads: 64, files: 100_000, run: creates(false)},
-		{Name: "create-shared", About: "create, 4 KiB, fsync, rename; one directory", threads: 64, files: 100_000, run: creates(true)},
-		{Name: "frames-sync", About: "8 MiB frames in 64 KiB writes, O_SYNC", threads: 16, run: frames(os.O_SYNC)},
-		{Name: "frames-fsync", About: "8 MiB frames in 64 KiB writes, one fsync", threads: 16, run: frames(0)},
-		{Name: "open-read", About: "warm open, 64 KiB read, close", threads: 1, run: warmRead},
-		{Name: "first-read", About: "first sequential read of another mount's 64 MiB file", TwoViews: true, threads: 1, run: firstRead},
-	}
-}
-
 // deepFile makes a file at depth 8, counting the tree and the workload's folder.
 func (s *session) deepFile() string {
 	dir := s.dir + "/3/4/5/6/7"
@@ -44,10 +29,80 @@ func (s *session) deepFile() string {
 // warmUp is how long a warm operation runs before it is measured. A cache may not trust a file that has just changed.
 const warmUp = 3 * time.Second
 
-func (s *session) measureWarm(targets []target.FS, operation func(thread int, tree referee.Tree) bool) {
+// warm calls measure twice: for the warm-up, and then for the result.
+func (s *session) warm(measure func()) {
 	for _, s.Duration = range []time.Duration{warmUp, s.Duration} {
-		s.measure(targets, unlimited, func(thread, _ int, tree referee.Tree) bool { return operation(thread, tree) })
+		measure()
 	}
+}
+
+func (s *session) measureWarm(targets []target.FS, operation func(thread int, tree referee.Tree) bool) {
+	s.warm(func() {
+		s.measure(targets, unlimited, func(thread, _ int, tree referee.Tree) bool { return operation(thread, tree) })
+	})
+}
+
+// warmTiles reads one texture, which each thread keeps open.
+func warmTiles(s *session) {
+	textures, name := program.Textures{Seed: s.Seed, Size: frameSize}, s.dir+"/map.tx"
+	s.MakeDirs(s.ctx, s.writer(), s.Tree, []string{s.dir})
+	s.each(s.writer(), 1, func(_ int, tree referee.Tree) { textures.Write(tree, name, name, 0) })
+	s.warm(func() {
+		s.measureOpened(s.readers(), unlimited, func(thread int, tree referee.Tree) (func(int) bool, func() bool, bool) {
+			texture, ok := textures.Open(tree, name)
+			if !ok {
+				return nil, nil, false
+			}
+			random := s.random(thread)
+			return func(int) bool { return texture.ReadTile(random) }, texture.Close, true
+		})
+	})
+}
+
+// listedFiles is how many files the folder of warmListing has.
+const listedFiles = 200
+
+// warmListing makes the calls of ls -l.
+func warmListing(s *session) {
+	names := make([]string, listedFiles)
+	for i := range names {
+		names[i] = s.numbered(i)
+	}
+	s.MakeDirs(s.ctx, s.writer(), s.Tree, []string{s.dir})
+	s.each(s.writer(), len(names), func(i int, tree referee.Tree) { tree.Put(s.file(names[i], int64(i))) })
+	s.measureWarm(s.readers(), func(_ int, tree referee.Tree) bool {
+		ok := tree.CheckList(s.dir, names)
+		for i := 0; ok && i < len(names); i++ {
+			ok = tree.CheckStat(names[i], int64(i))
+		}
+		return ok
+	})
+}
+
+// smallWrites has each thread add to a file of its own, which it keeps open.
+func smallWrites(s *session) {
+	writes := make([]atomic.Int64, s.Threads)
+	s.MakeDirs(s.ctx, s.writer(), s.Tree, []string{s.dir})
+	s.measureOpened(s.writer(), int(max(s.Bytes/smallSize, 1)), func(thread int, tree referee.Tree) (func(int) bool, func() bool, bool) {
+		name, stream, _ := s.file(s.numbered(thread), 0)
+		file, ok := tree.Create(name, 0)
+		return func(int) bool { return file.Write(stream, (writes[thread].Add(1)-1)*smallSize, smallSize) }, file.Close, ok
+	})
+	s.each(s.readers(), s.Threads, func(i int, tree referee.Tree) { tree.Check(s.file(s.numbered(i), writes[i].Load()*smallSize)) })
+}
+
+func mkdirs(s *session) {
+	dirs := s.threadDirs(false)
+	made := make([]atomic.Int64, len(dirs))
+	name := func(thread int, i int64) string { return fmt.Sprintf("%s/dir%d", dirs[thread], i) }
+	s.measure(s.writer(), s.Files, func(thread, _ int, tree referee.Tree) bool { return tree.Mkdir(name(thread, made[thread].Add(1)-1)) })
+	s.each(s.readers(), len(dirs), func(thread int, tree referee.Tree) {
+		var names []string
+		for i := range made[thread].Load() {
+			names = append(names, name(thread, i))
+		}
+		tree.CheckList(dirs[thread], names)
+	})
 }
 
 func warmStat(s *session) {
@@ -115,18 +170,18 @@ func creates(shared bool) func(*session) {
 	}
 }
 
-// frames opens each frame with a flag. Without O_SYNC it ends with an fsync.
-func frames(flag int) func(*session) {
+// frames opens each file with a flag, and writes it in pieces. Without O_SYNC it ends with an fsync.
+func frames(size, piece int64, flag int) func(*session) {
 	return func(s *session) {
 		dirs := s.threadDirs(false)
-		s.measureWrites(int(max(s.Bytes/frameSize, 1)), func(thread, i int, tree referee.Tree) (program.File, bool) {
-			f := program.NewFile(s.Seed, fmt.Sprintf("%s/frame%d", dirs[thread], i), frameSize, frameSize)
+		s.measureWrites(int(max(s.Bytes/size, 1)), func(thread, i int, tree referee.Tree) (program.File, bool) {
+			f := program.NewFile(s.Seed, fmt.Sprintf("%s/frame%d", dirs[thread], i), size, size)
 			file, ok := tree.Create(f.Name, flag)
 			if !ok {
 				return f, false
 			}
-			for offset := int64(0); ok && offset < f.Size; offset += pieceSize {
-				ok = file.Write(f.Stream, offset, pieceSize)
+			for offset := int64(0); ok && offset < f.Size; offset += piece {
+				ok = file.Write(f.Stream, offset, piece)
 			}
 			ok = ok && (flag == os.O_SYNC || file.Sync())
 			return f, file.Close() && ok

@@ -126,6 +126,31 @@ func (t Tree) List(dir string) ([]target.Entry, bool) {
 	return entries, t.end(err)
 }
 
+// CheckList reads a directory, which must hold exactly the given paths.
+func (t Tree) CheckList(dir string, want []string) bool {
+	entries, ok := t.List(dir)
+	if !ok {
+		return false
+	}
+	unlisted := make(map[string]bool, len(want))
+	for _, name := range want {
+		unlisted[name] = true
+	}
+	for _, entry := range entries {
+		name := dir + "/" + entry.Name
+		if !unlisted[name] {
+			t.Fail(Stale, "%s lists %s twice, or though it does not exist", dir, entry.Name)
+			return false
+		}
+		delete(unlisted, name)
+	}
+	for name := range unlisted {
+		t.Fail(Stale, "%s exists, but its folder does not list it", name)
+		return false
+	}
+	return true
+}
+
 // Open opens a file that must exist, for reading.
 func (t Tree) Open(name string) (File, bool) {
 	t.begin("open", name)

@@ -4,6 +4,7 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -59,7 +60,7 @@ func ratio(x float64) string {
 	return fmt.Sprintf("%.2f×", x)
 }
 
-// table is shown both as text and as HTML. Its first column names the rows.
+// table is shown as text, HTML or Markdown. Its first column names the rows.
 type table struct {
 	Title   string
 	Caption string
@@ -77,4 +78,12 @@ func (t *table) String() string {
 	}
 	_ = columns.Flush()
 	return t.Title + "\n" + text.String()
+}
+
+func (t *table) markdown() string {
+	var text strings.Builder
+	for _, row := range append([][]string{t.Head, slices.Repeat([]string{"---"}, len(t.Head))}, t.Rows...) {
+		fmt.Fprintf(&text, "| %s |\n", strings.Join(row, " | "))
+	}
+	return text.String()
 }

@@ -40,6 +40,15 @@ func (s synced) Open(name string, flag int) (File, error) {
 	return s.FS.Open(name, flag)
 }
 
+// Folder returns where other programs find a target's tree, if they can.
+func Folder(view FS) (_ string, found bool) {
+	if s, ok := view.(synced); ok {
+		view = s.FS
+	}
+	folder, found := view.(Mount)
+	return string(folder), found
+}
+
 func (m Mount) path(name string) string { return string(m) + "/" + name }
 
 // uninterrupted repeats a system call that a signal has cut short, as package os does.
