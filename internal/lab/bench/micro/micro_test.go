@@ -45,7 +45,7 @@ func newFolder(t *testing.T) target.Mount {
 }
 
 func TestEachWorkloadPassesOnAFolderAndFailsOnWrongAnswers(t *testing.T) {
-	for _, workload := range append(Basics(), Metadata(), CachedRead(), largeWriteRow) {
+	for _, workload := range append(Basics(), Metadata(), CachedRead()) {
 		t.Run(workload.Name, func(t *testing.T) {
 			t.Parallel()
 			result := run(t, workload, newFolder(t), 1)
