@@ -31,9 +31,11 @@ func TapMounts(seen func(fusedev.Opcode)) <-chan Tap {
 	return taps
 }
 
-// Handle implements fusedev.Handler.
+// Handle implements fusedev.Handler. It leaves out the mount's calls to itself, which it makes when a caller is slow to wake.
 func (t Tap) Handle(r *request) {
-	t.seen(r.Op())
+	if !isOwn(r) && (r.Op() != fusedev.Release || handleID(r) != ownHandle) {
+		t.seen(r.Op())
+	}
 	t.Handler.Handle(r)
 }
 

@@ -38,7 +38,7 @@ const hostVariable = "SHOAL_TEST_COUNTING_HOST"
 
 // cost is the work behind a call.
 type cost struct {
-	Requests   int // from the kernel
+	Requests   int // from the kernel, for the caller
 	RoundTrips int // from the mount to owners and caches, without retries, hedges and the leases' own messages
 	Commits    int // records in the shard's log
 	Syncs      int // on the three journals together, without the probes of their disks
