@@ -141,6 +141,8 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 ## Tests and tools
 
 - [One queue for all tests](test-queue.md). Why is `go test ./...` not enough?
+- [The table of counts](table-of-counts.md). How are a call's requests, commits and syncs pinned exactly on a busy machine?
+- [One command for every comparison](comparing-speeds.md). How are two file systems or releases set side by side?
 - [The simulator](simulator.md). How is the real code run through faults under virtual time?
 - [Replaying a seed](replaying-a-seed.md). How is one interleaving of goroutines run twice?
 - [Sweeps of new seeds before 0.4.0](seed-sweeps.md). Which seeds failed, and was the system or the simulator wrong?
