@@ -3,7 +3,7 @@
 ## The problem
 
 Figures beside MooseFS, or beside an older release, came from `bench all`, `bench loads`, `bench lone` and scripts around `tar` and `cp`. Medians and ratios were worked out apart each time.
-No row had 16 callers on one mount, eight streams, a tile or a listing, and the scripts checked nothing.
+No row had 16 callers on one mount, eight streams, a tile or a listing.
 
 ## What was chosen
 
@@ -19,7 +19,7 @@ No row had 16 callers on one mount, eight streams, a tile or a listing, and the 
 | What of runs in several shapes? | Each shape is a row | A median over different work would hide a loss in one shape. The geometric mean takes all that every system ran |
 | What of runs that differ? | They are refused | Other threads or sizes, or a failed gate, would give a ratio that looks as good as any |
 
-Rows run for 3 s and write at most 512 MiB, where their own commands have 5 s and 1 GiB. A whole run took 4 minutes on Shoal and 3.7 on MooseFS, each on three cores of an overloaded machine. The warm-ups and fixed durations are over 2 minutes of that.
+Rows run for 3 s and write at most 512 MiB, where their own commands have 5 s and 1 GiB. A whole run took 4 minutes on Shoal and 3.7 on MooseFS, each on three cores of an overloaded machine. The warm-ups and fixed durations are up to 2 minutes of that.
 No speeds are given here, since those runs were only meant to show that every row works.
 
 ## Limits

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each release so far has been slower than the last, and no test failed. 0.5.0 added a second sync to every commit, and a commit to every close of a written file. Times cannot be tested on a shared machine, but counts can.
+Each release so far has been slower than the last, and no test failed. Fixes have added a second sync to every commit, and a commit to the close of each written file. Times cannot be tested on a shared machine, but counts can.
 
 The earlier test counted the requests, round trips and commits of 14 calls. It rounded the mean of 32, and passed once any of ten tries matched. It had no syncs, which the nodes' processes did not show, and no bytes. It always turned the kernel's timeouts off, so it could not show a gain from the kernel's caches.
 
@@ -33,7 +33,7 @@ The product has one new counter, of fetches, and two variables that the test set
 - **Leaving the watch of open files on** added two round trips to about one try in five.
 - **Cutting the bucket off,** to stop flushes, was worse than the flushes. The nodes then renew their consent to a failover, with up to six syncs.
 - **Truncating each file after its try** did not stop flushes either. The guess was that a flush needs 32 MiB, but the threshold is drawn from 8 to 40 MiB, and truncated bytes still count.
-- **First reads with timeouts on** varied by one `GETATTR` after a listing, since a folder that has been opened gets no timeout for 100 ms.
+- **First reads with timeouts on** varied by one `GETATTR` after a listing. Those rows now use the mount that gives none.
 - **Counting the mount's own requests** made `copy_file_range` take two to five, but only beside busy loops.
 
 ## That it can fail

@@ -79,14 +79,13 @@ func (m *meter) measure(name string, stage func(*scene) func()) reading {
 		call := stage(s)
 		m.read()
 		call()
-		got, took := m.read(), time.Since(s.entered)
+		got, cooled := m.read(), !s.warmed.IsZero() && time.Since(s.warmed) >= mount.AttrTimeout
 		s.leave()
 		if len(seen) > 0 && got.Cost != seen[len(seen)-1] {
 			agreed = 0
 		}
 		seen = append(seen, got.Cost)
-		// A machine that is this slow lets leases and timeouts change under the call.
-		if took >= mount.AttrTimeout {
+		if cooled {
 			continue
 		}
 		if agreed++; agreed == inARow {
@@ -96,26 +95,25 @@ func (m *meter) measure(name string, stage func(*scene) func()) reading {
 			return got
 		}
 	}
-	m.t.Fatalf("%q has no steady cost, or never ends within %v: %v", name, mount.AttrTimeout, seen)
+	m.t.Fatalf("%q has no steady cost, or is never warm for %v: %v", name, mount.AttrTimeout, seen)
 	return reading{}
 }
 
 // scene is one try of a call, on a file in a new folder.
 type scene struct {
 	*meter
-	sub     string // the folder
-	entered time.Time
-	dir     int    // the folder, on the mount that is measured
-	name    string // the file's, from there
-	fd      int    // the file, if it is open
-	opened  []int
+	sub    string    // the folder
+	warmed time.Time // when the kernel began to cache, if the call is a warm one
+	dir    int       // the folder, on the mount that is measured
+	name   string    // the file's, from there
+	fd     int       // the file, if it is open
+	opened []int
 }
 
 const smallText = "bytes"
 
 // enter opens the folder on the mount that is to be measured.
 func (s *scene) enter(on folder) {
-	s.entered = time.Now()
 	s.dir = s.keepOpen(unix.AT_FDCWD, on.path(s.sub), unix.O_PATH)
 }
 
@@ -161,6 +159,7 @@ func (s *scene) plant(writer, reader folder, dirs, text string) {
 func warm(call func(*scene)) func(*scene) func() {
 	return func(s *scene) func() {
 		s.plant(s.folder, s.caching, "a/b/", smallText)
+		s.warmed = time.Now()
 		for range 3 {
 			call(s)
 		}
