@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -73,11 +72,10 @@ func (f *FS) setAttr(op, name string, follow bool, change fsop.SetAttr) error {
 			return err
 		}
 		if change.Ino = t.Ino; change.Size != nil && t.Type == syscall.S_IFREG {
-			if direct := change; level.ConditionalWrites.Open(f.client.Level()) { // That saves a request, and a lease to revoke.
-				direct.UnlessProgram = true
-				if _, err := f.client.SetAttr(f.ctx, f.user, direct); !errors.Is(err, syscall.ETXTBSY) {
-					return err
-				}
+			direct := change // That saves a request, and a lease to revoke.
+			direct.UnlessProgram = true
+			if _, err := f.client.SetAttr(f.ctx, f.user, direct); !errors.Is(err, syscall.ETXTBSY) {
+				return err
 			}
 			if _, err := f.permitted(t, unix.W_OK); err != nil {
 				return err

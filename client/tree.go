@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -160,7 +159,7 @@ func (f *FS) rename(oldpath, newpath string) error {
 		}
 	}
 	err = f.client.Rename(f.ctx, f.user, fsop.Rename{Dir: from.dir, Name: from.name, NewDir: to.dir, NewName: to.name})
-	if err == nil && moved.Type == syscall.S_IFDIR && level.RollCalls.Open(f.client.Level()) {
+	if err == nil && moved.Type == syscall.S_IFDIR {
 		_ = f.client.AwaitFollowers(f.ctx, moved.Ino) // The rename has been made.
 	}
 	return err

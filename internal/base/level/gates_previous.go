@@ -18,16 +18,8 @@ var (
 	// ReplicatedRenewals lets a takeover rely on the replicas having heard of every renewal of a lock.
 	ReplicatedRenewals = Gate{4, "silences that outlast a takeover"}
 
-	// UnsavedWrites lets a write lease hide a file's attributes too, and its writes be numbered.
-	UnsavedWrites = Gate{4, "--save-on-close"}
-
-	// CallersByID lets a mount send a change without its caller's groups.
-	CallersByID = Gate{4, "callers without their groups"}
-
 	// Snapshots lets the configuration list snapshots, and shards store marks, past rows and pieces.
 	Snapshots = Gate{4, "snapshots"}
-	// Contacts lets a client poll only two nodes, which pass on its revocations and tell the others that it is there.
-	Contacts = Gate{4, "polling through two nodes"}
 
 	// JournalProof lets a journal folder have version 3, with its proof file.
 	JournalProof = Gate{4, "proof files in journal folders"}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -88,9 +87,7 @@ func (b Bulk) Xattrs(ctx context.Context, ino ident.Ino) ([]fsop.Xattr, error) {
 
 // Preload is fsop.Preload for some files of one shard. It passes over a failure, which the reads meet again.
 func (b Bulk) Preload(ctx context.Context, shard ident.Shard, files []ident.Ino) {
-	if level.Imports.Open(b.client.Level()) {
-		_, _ = call(ctx, b.client, fsop.Preload, shard, &fsop.PreloadRequest{Shard: shard, Files: files})
-	}
+	_, _ = call(ctx, b.client, fsop.Preload, shard, &fsop.PreloadRequest{Shard: shard, Files: files})
 }
 
 // Create is Client.Create without its guesses. data is for op.Whole.

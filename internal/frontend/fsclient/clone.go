@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -22,9 +21,6 @@ func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop
 
 // CloneVersion is Clone, and also returns the DataVersion of the source that it has cloned.
 func (c *Client) CloneVersion(ctx context.Context, user fsop.User, op fsop.Clone) (fsop.Attr, ident.Pos, error) {
-	if !level.Snapshots.Open(c.Level()) {
-		return fsop.Attr{}, 0, syscall.EOPNOTSUPP
-	}
 	for range cloneTries {
 		result, err := c.change(ctx, &fsop.Change{User: user, Clone: &op}, nil)
 		if err != nil || result.Attr.Nlink > 0 {

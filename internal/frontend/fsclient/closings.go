@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -40,7 +39,7 @@ func (f *File) WillClose(promised bool) {
 
 // promiseClose sets a change's WillClose if its file is open for writing. endWriting must then follow the change.
 func (c *Client) promiseClose(change *fsop.Change) bool {
-	if !changesBytes(change) || !level.Closers.Open(c.Level()) {
+	if !changesBytes(change) {
 		return false
 	}
 	c.closings.mu.Lock()
@@ -81,9 +80,6 @@ func (c *Client) tellOfClose(ino ident.Ino) {
 	c.spawn(func() {
 		defer close(told)
 		defer c.closings.underWay.Delete(told)
-		if offered, _ := c.Offers(c.life, level.Closers); !offered {
-			return
-		}
 		c.untilAdmitted(func() error {
 			reply, err := call(c.life, c, fsop.CheckDrafts, req.Shard, req)
 			if err == nil {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -18,7 +17,7 @@ import (
 )
 
 // publishBesideADodger has a folder leave each of two others just before its first eight listings.
-func publishBesideADodger(t *testing.T, at level.Level) {
+func publishBesideADodger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, user := t.Context(), fsop.User{}
 		check := func(err error) {
@@ -26,7 +25,7 @@ func publishBesideADodger(t *testing.T, at level.Level) {
 				t.Error(err)
 			}
 		}
-		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1, Level: at})
+		cluster, err := simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1})
 		check(err)
 		defer cluster.Close()
 		c, err := cluster.Client(ctx, "desk", "a")
@@ -52,9 +51,8 @@ func publishBesideADodger(t *testing.T, at level.Level) {
 				check(c.Rename(ctx, user, fsop.Rename{Dir: ident.Root, Name: "a", NewDir: ident.Root, NewName: "b", Exchange: true}))
 			}
 		})()
-		if err := c.MakeImmutableWhenReadOnly(ctx, user, lib); at < level.Current && errors.Is(err, syscall.EAGAIN) {
-			return
-		} else if file, _, failure := c.Stat(ctx, wood); err != nil || file.Fixed&fsop.WhenReadOnly == 0 {
+		err = c.MakeImmutableWhenReadOnly(ctx, user, lib)
+		if file, _, failure := c.Stat(ctx, wood); err != nil || file.Fixed&fsop.WhenReadOnly == 0 {
 			t.Errorf("the file is not for publishing: %v", errors.Join(err, failure))
 		}
 	})
@@ -66,11 +64,5 @@ func TestNoFolderDodgesThePublishingWalkWhileItsOwnerForgets(t *testing.T) {
 			defer l.Shrink(16)()
 		}
 	}
-	publishBesideADodger(t, level.Current)
-}
-
-func TestNoFolderDodgesThePublishingWalkBeforeTheUpgrade(t *testing.T) {
-	publishBesideADodger(t, level.Four)
-	defer fsclient.PretendOldOwners()()
-	publishBesideADodger(t, level.Four)
+	publishBesideADodger(t)
 }

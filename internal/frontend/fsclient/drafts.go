@@ -3,12 +3,10 @@ package fsclient
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -199,10 +197,6 @@ func (c *Client) checkDrafts() {
 			defer cancel()
 			req := &fsop.DraftsRequest{Shard: shard, Client: c.id}
 			_ = c.router.Do(ctx, shard, func(ctx context.Context, addr string) error {
-				if !level.SalvagePositions.Open(c.Level()) { // No owner could tell that a write is lost.
-					c.drafts.settle(req, &fsop.DraftsReply{Stored: math.MaxUint64})
-					return nil
-				}
 				for {
 					reply, _, err := fsop.CheckDrafts.Call(ctx, c.wire, addr, req)
 					if err != nil {
@@ -233,7 +227,6 @@ func (c *Client) Drafts() (count int) {
 func (c *Client) ExpectName(name fsop.Key, file ident.Ino) { c.drafts.expect(name, file) }
 
 // wrote returns this client's last changes to some files, in their order, as a rename or a link is to carry them.
-// It does not ask for the level, which a successor cannot know during an outage. An older owner ignores them.
 func (c *Client) wrote(files ...ident.Ino) (versions fsop.FileVersions) {
 	c.drafts.mu.Lock()
 	defer c.drafts.mu.Unlock()

@@ -30,9 +30,3 @@ func BeforeListingToPublish(hook func(folder ident.Ino)) (restore func()) {
 	testHookListing = hook
 	return func() { testHookListing = was }
 }
-
-// PretendOldOwners keeps MakeImmutableWhenReadOnly from the arrivals before the upgrade, until the result is called.
-func PretendOldOwners() (restore func()) {
-	testOldOwners = true
-	return func() { testOldOwners = false }
-}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -154,9 +153,6 @@ func (o *openFiles) aged() (inodes []ident.Ino) {
 // keep tells owners which inodes are still open or locked. A shard that does not answer delays no other.
 func (c *Client) keep() {
 	for round := 1; clock.Sleep(c.life, keepLocksEvery) == nil; round++ {
-		if !level.Contacts.Open(c.Level()) { // Each node must then tell for itself when this client falls silent.
-			c.followAll()
-		}
 		c.retryUnlocks()
 		c.inBatches(c.locks.inodes(), fsop.KeepLocksFor, c.keepLocks)
 		c.keepMaking()

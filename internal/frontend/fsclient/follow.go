@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 )
 
@@ -21,8 +20,8 @@ func (c *Client) followNodes() {
 		if err != nil {
 			return
 		}
-		if table.Level != known.Level || !slices.Equal(table.Nodes, known.Nodes) {
-			c.holder.SetContacts(table.ContactsFor(c.id), level.Contacts.Open(table.Level))
+		if !slices.Equal(table.Nodes, known.Nodes) {
+			c.holder.SetContacts(table.ContactsFor(c.id))
 		}
 		if zone != "" && !table.HasZone(zone) && (known.Epoch == 0 || known.HasZone(zone)) {
 			c.log.Warn("no node runs in this client's zone, so it reads from any: compare the zone with those in `shoal status`", "zone", zone)

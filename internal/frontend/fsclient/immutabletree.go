@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -51,8 +50,8 @@ func (c *Client) checkFixable(ctx context.Context, user fsop.User, top ident.Ino
 	freezesFolders := fixityOf(top) != fsop.WhenReadOnly
 	if top == c.facts.Root {
 		return syscall.EINVAL
-	} else if err := level.Immutable.Check(c.Level()); err != nil || user.UID == 0 && !freezesFolders {
-		return err
+	} else if user.UID == 0 && !freezesFolders {
+		return nil
 	}
 	return c.walk(ctx, topOf(top), user.UID != 0, func(ctx context.Context, at listed) (bool, error) {
 		if freezesFolders && fsop.IsPrivateName(at.Name) { // Nobody could rename or remove it any more.
@@ -133,10 +132,8 @@ func (c *Client) StorePath(ctx context.Context, dir ident.Ino) error {
 	return stores.Wait()
 }
 
-func (c *Client) storeChanges(ctx context.Context, ino ident.Ino) (err error) {
-	if level.StoredPaths.Open(c.Level()) {
-		_, err = call(ctx, c, fsop.StoreChanges, ino.Shard(), &fsop.InodeRequest{Ino: ino})
-	}
+func (c *Client) storeChanges(ctx context.Context, ino ident.Ino) error {
+	_, err := call(ctx, c, fsop.StoreChanges, ino.Shard(), &fsop.InodeRequest{Ino: ino})
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
@@ -72,16 +71,14 @@ func (c *Client) tellLoss(ctx context.Context, addr string, lease fsop.WriteLeas
 	if owed.told {
 		return nil
 	}
-	if level.Pleas.Open(c.Level()) {
-		mark, _, err := fsop.LoseWrites.Call(ctx, c.wire, addr, &lease)
-		switch {
-		case err != nil && (ctx.Err() != nil || wire.Is(err, wire.Denied) || wire.Is(err, wire.Garbled) || !route.IsAnswer(err)):
-			return err
-		case err != nil:
-			c.log.Error("a file that has lost a write cannot be marked", "inode", lease.Ino, "error", err)
-		case mark.Version != 0:
-			c.drafts.wrote(*mark)
-		}
+	mark, _, err := fsop.LoseWrites.Call(ctx, c.wire, addr, &lease)
+	switch {
+	case err != nil && (ctx.Err() != nil || wire.Is(err, wire.Denied) || wire.Is(err, wire.Garbled) || !route.IsAnswer(err)):
+		return err
+	case err != nil:
+		c.log.Error("a file that has lost a write cannot be marked", "inode", lease.Ino, "error", err)
+	case mark.Version != 0:
+		c.drafts.wrote(*mark)
 	}
 	owed.told = true
 	owed.erase()

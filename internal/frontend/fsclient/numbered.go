@@ -5,12 +5,11 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// LeaseUnsaved is LeaseCall for a caller that wants to answer writes before they are saved. It needs level.UnsavedWrites.
+// LeaseUnsaved is LeaseCall for a caller that wants to answer writes before they are saved.
 func (f *File) LeaseUnsaved(ctx context.Context, user fsop.User) (*WriteLease, error) {
 	return f.leaseWrites(ctx, user, fsop.LeaseWrites{Unmapped: true, Unsaved: true})
 }
@@ -40,10 +39,7 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 	if errors.Is(err, fsop.Fenced) {
 		err = syscall.EIO
 	}
-	if errors.Is(err, syscall.EACCES) && !level.Pleas.Open(l.client.Level()) { // A successor that is shut out knows no level.
-		l.client.OweLoss(l.name)
-	}
-	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) && level.Pleas.Open(l.client.Level()) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, fsop.OutOfTurn) {
 		// The mark counts as a write, so the client tells of it again if a salvage loses it.
 		if mark, untold := call(ctx, l.client, fsop.LoseWrites, l.name.Ino.Shard(), &l.name); untold == nil && mark.Version != 0 {
 			l.client.drafts.wrote(*mark)

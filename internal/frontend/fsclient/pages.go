@@ -42,7 +42,7 @@ func (c *Client) CheckNotRun(ctx context.Context, file *fsop.Attr) error {
 	return err
 }
 
-// LeaseWriting is LeaseSize for the file's WritingKey. It and the three that follow need level.RollCalls.
+// LeaseWriting is LeaseSize for the file's WritingKey.
 func (c *Client) LeaseWriting(ctx context.Context, file ident.Ino) (Lease, error) {
 	_, held, err := c.insist(ctx, fsop.LeaseWriting, fsop.WritingKey(file))
 	return held, err

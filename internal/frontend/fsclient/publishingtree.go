@@ -13,8 +13,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
@@ -254,27 +252,8 @@ func (f *walkedFolder) subfolders(entries []fsop.DirEntry) (all []listed) {
 	return all
 }
 
-// testOldOwners lets a test pretend that no owner has the method.
-var testOldOwners bool
-
-// arrivals takes any change for the loss of a subfolder if the owner runs 0.4.0, which tells no more.
 func (p *publishing) arrivals(ctx context.Context, f *walkedFolder) (*treejob.ArrivalsReply, error) {
-	var reply *treejob.ArrivalsReply
-	err := p.client.toOwner(ctx, f.ino.Shard(), func(ctx context.Context, addr string) (err error) {
-		reply, _, err = treejob.Arrivals.Call(ctx, p.client.wire, addr, &treejob.ArrivalsRequest{Folder: f.ino, Since: f.since})
-		if (wire.Is(err, wire.Invalid) || testOldOwners) && !level.GuardedJobs.Open(p.client.Level()) {
-			reply, err = nil, nil
-		}
-		return err
-	})
-	if err != nil || reply != nil {
-		return reply, err
-	}
-	now, err := p.stat(ctx, f.ino)
-	if err != nil {
-		return nil, err
-	}
-	return &treejob.ArrivalsReply{Attr: now.Attr, Forgotten: now.DataVersion > f.since, Deserted: now.DataVersion > f.since}, nil
+	return p.client.Arrivals(ctx, &treejob.ArrivalsRequest{Folder: f.ino, Since: f.since})
 }
 
 // awaitMakers publishes the read-only files whose makers have gone. Only time tells those from makers that are at work.

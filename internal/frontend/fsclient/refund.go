@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -60,12 +59,10 @@ func (c *Client) refund(ino ident.Ino) {
 	answered := make(chan struct{})
 	c.refunds.underWay.Store(answered, nil)
 	c.spawn(func() {
-		if offered, _ := c.Offers(c.life, level.Projects); offered {
-			c.untilAdmitted(func() error {
-				_, err := c.Fix(c.life, fsop.User{}, fsop.Fix{Ino: ino, Released: true})
-				return err
-			})
-		}
+		c.untilAdmitted(func() error {
+			_, err := c.Fix(c.life, fsop.User{}, fsop.Fix{Ino: ino, Released: true})
+			return err
+		})
 		c.refunds.made.Add(1)
 		c.refunds.underWay.Delete(answered)
 		close(answered)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -53,9 +52,6 @@ type pastAnswer struct {
 
 // Snapshots returns the snapshot with a name, if there is one. Without a name it returns all, oldest first.
 func (c *Client) Snapshots(ctx context.Context, name string) ([]fsop.Snapshot, error) {
-	if offered, err := c.Offers(ctx, level.Snapshots); !offered {
-		return nil, err
-	}
 	reply, err := call(ctx, c, fsop.Snapshots, ident.Root.Shard(), &fsop.SnapshotsRequest{Name: name})
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
@@ -92,7 +91,7 @@ func (c *Client) fetchSpace(ino ident.Ino) (ident.Project, *project.SpaceReply, 
 	ctx, cancel := context.WithTimeout(c.life, spaceTimeout)
 	defer cancel()
 	inode, _, err := c.Stat(ctx, ino)
-	if err != nil || !level.Projects.Open(c.Level()) {
+	if err != nil {
 		return 0, &project.SpaceReply{Limit: project.NoLimit}, err
 	}
 	reply, err := call(ctx, c, project.Space, ident.Root.Shard(), &project.SpaceRequest{Top: inode.Project.Top()})

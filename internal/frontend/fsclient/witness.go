@@ -7,7 +7,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -94,7 +93,7 @@ func (c *Client) testify(ctx context.Context, shard ident.Shard, addr string) er
 	if !held {
 		return nil
 	}
-	if !c.facts.ReadOnly && level.ClientWitnesses.Open(c.Level()) {
+	if !c.facts.ReadOnly {
 		if _, _, err := fsop.Testify.Call(ctx, c.wire, addr, &fsop.Testimony{Shard: shard, Committed: pos}); err != nil {
 			return err
 		}

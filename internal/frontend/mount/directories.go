@@ -20,7 +20,7 @@ func (fs *nameOps) newInode(r *request, dir *node, op fsop.Create) (attr fsop.At
 	if op.Mode&unix.S_ISGID != 0 { // The caller's groups decide whether the bit stays.
 		return fs.client.Create(r.Context(), userOf(r), op)
 	}
-	err = asCaller(fs.client, r, func() fsop.User { return userOf(r) }, func(user fsop.User) (err error) {
+	err = asCaller(r, func() fsop.User { return userOf(r) }, func(user fsop.User) (err error) {
 		attr, err = fs.client.Create(r.Context(), user, op)
 		return err
 	}, dir)
@@ -113,7 +113,7 @@ func (fs *nameOps) remove(r *request, dir *node) error {
 				return err
 			}
 			remove := func(user fsop.User) error { return fs.client.Remove(r.Context(), user, op) }
-			return asCaller(fs.client, r, func() fsop.User { return removerOf(r, dir) }, remove, dir)
+			return asCaller(r, func() fsop.User { return removerOf(r, dir) }, remove, dir)
 		})
 	}, place{dir, name})
 	return acknowledge(r, meant.outcome(err))
@@ -207,7 +207,7 @@ func (fs *nameOps) rename(r *request, dir *node) error {
 		err := fs.sparing(r, victim, func(only ident.Ino) error {
 			op.Replaces = only
 			rename := func(user fsop.User) error { return fs.client.Rename(r.Context(), user, op) }
-			return asCaller(fs.client, r, func() fsop.User { return removerOf(r, dir, newDir) }, rename, dir, newDir)
+			return asCaller(r, func() fsop.User { return removerOf(r, dir, newDir) }, rename, dir, newDir)
 		})
 		if err == nil {
 			fs.renamed(source, target, from, to, op.Exchange)

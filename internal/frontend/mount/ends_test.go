@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,13 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/creds"
-	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
-	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -63,30 +58,6 @@ func TestWithoutItsRuleAnUnseenAppendThatIsOvertakenOverwrites(t *testing.T) {
 	_, err := overtakeAppend(a, b)
 	must(t, err)
 	a.wantContent("log", "oldOWN")
-}
-
-// beforeFinalizing is twoMounts on a cluster of its own that has an earlier level. The second mount is of a kind.
-func beforeFinalizing(t *testing.T, at level.Level, kind string, omitted ...*rule.Rule) (a, b folder) {
-	needCluster(t)
-	dir := func() string {
-		dir, err := os.MkdirTemp(scratch, "previous-")
-		must(t, err)
-		return dir
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
-	c, err := devcluster.Up(ctx, devcluster.Options{Dir: dir(), Binary: program, Nodes: 3, Shards: 2, DieWithCaller: true, Level: at})
-	must(t, err)
-	t.Cleanup(func() { must(t, c.Abort()) })
-	credential := c.CredentialFile(creds.Client)
-	return inNewFolder(t, startMountWith(t, c, dir(), credential), startChild(t, c, kind, dir(), credential, omitted))
-}
-
-func TestAnUnseenAppendOverwritesNothingBeforeAnUpgradeIsFinalized(t *testing.T) {
-	needRoot(t)
-	a, b := beforeFinalizing(t, level.Oldest, boxed, mount.RuleNoGates)
-	wantOvertakenAppendRefused(a, b)
-	wantWholeUnseenRecords(a, b, "race", 0, 10, 50, func(file *os.File, record []byte) (int, error) { return appendByFlag(file, string(record)) })
 }
 
 // The kernel's size is too large, so the write lets go of the inode's lock. So does an append by flag if the size is raised within

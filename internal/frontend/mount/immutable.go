@@ -8,7 +8,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -25,13 +24,11 @@ const openedImmutable = 1 << 31
 type immutables struct {
 	unchanging
 	sizes *sizes
-	// usable is false for a mount that 0.3.0 has made. That one's keeper would raise the sizes of these files after a stall.
-	usable bool
 }
 
 // final reports whether an inode has some fixity for good.
 func (im *immutables) final(attr *fsop.Attr, what fsop.Fixity) bool {
-	return attr.Fixed&what != 0 && im.usable && im.client.IsFinal(attr)
+	return attr.Fixed&what != 0 && im.client.IsFinal(attr)
 }
 
 // folderOfFinalName returns the permissions of a folder if the kernel may keep a name that was found there, and otherwise nil.
@@ -96,7 +93,7 @@ func (im *immutables) askAgain(n *node) {
 func (im *immutables) prepare(ctx context.Context, n *node, mustMap bool) error {
 	n.mu.Lock()
 	attr, decided := n.inode.Attr, n.final || n.handles > 0
-	if n.mu.Unlock(); decided || !im.usable {
+	if n.mu.Unlock(); decided {
 		return nil
 	}
 	if attr.Version == 0 { // only a predecessor has seen it
@@ -184,9 +181,6 @@ func isInterrupted(r *request) bool {
 func (im *immutables) released(r *request, h *handle) error {
 	if !h.IsMaker() || h.killed.Load() && h.node.lastAttr().Mode&0o222 == 0 {
 		return nil
-	}
-	if offered, err := im.client.Offers(r.Context(), level.Immutable); !offered {
-		return err
 	}
 	if err := h.checkSaved(r.Context()); err != nil {
 		return err

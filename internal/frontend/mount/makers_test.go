@@ -68,23 +68,13 @@ func (f folder) mountedByProgram(t *testing.T, cluster *devcluster.Cluster, bina
 	return folder{t: t, root: filepath.Join(dir, filepath.Base(f.root))}
 }
 
-func TestMountsOfEarlierReleasesPublishWholeFiles(t *testing.T) {
+func TestAnotherWriterOnAMountOfThePreviousReleasePublishesNothing(t *testing.T) {
 	needRoot(t)
 	a, _ := twoMounts(t)
 	a.makeImmutable(".", "--when-read-only")
 	made := a.open("new", os.O_WRONLY|os.O_CREATE)
 	must(t, made.Chmod(0o444))
-	oldest, previous := a.mountedBy(t, cluster, level.Oldest), a.mountedBy(t, cluster, level.Four)
-
-	copied := oldest.open("copied", os.O_WRONLY|os.O_CREATE)
-	for range 2 {
-		must(t, copied.Chmod(0o444))
-		add(t, copied, "bytes")
-	}
-	oldest.write("old", "bytes")
-	must(t, os.Chmod(oldest.path("old"), 0o444))
-	wantEqual(t, "whether the old mount's file is immutable", a.isImmutable("old"), true)
-
+	previous := a.mountedBy(t, cluster, level.Previous)
 	add(t, made, "first half")
 	closeFully(t, previous.open("new", os.O_WRONLY), a, "new")
 	add(t, made, "second half")
@@ -110,7 +100,7 @@ func TestANewOwnerDoesNotPublishTheFileOfAnIdleMountOfThePreviousRelease(t *test
 	ctx, c, a, shoal := ownCluster(t)
 	a.mkdirs("published")
 	shoal("immutable", "/published", "--when-read-only")
-	made := a.below("published").mountedBy(t, c, level.Four).open("wood", os.O_WRONLY|os.O_CREATE)
+	made := a.below("published").mountedBy(t, c, level.Previous).open("wood", os.O_WRONLY|os.O_CREATE)
 	add(t, made, "first half")
 	must(t, errors.Join(made.Chmod(0o444), c.Fault(ctx, devcluster.Kill, "nodes"), c.Fault(ctx, devcluster.Start, "nodes")))
 	a.stat("published/wood")
@@ -122,7 +112,7 @@ func TestAFileFromMknodIsPublishedAfterAnUpgradeOfItsMount(t *testing.T) {
 	needRoot(t)
 	a, _ := twoMounts(t)
 	a.makeImmutable(".", "--when-read-only")
-	installed := devtest.ReleasedBinary(t, level.Four)
+	installed := devtest.ReleasedBinary(t, level.Previous)
 	b := a.mountedByProgram(t, cluster, installed, cluster.CredentialFile(creds.Client))
 	must(t, unix.Mknod(b.path("by mknod"), unix.S_IFREG|0o644, 0))
 	made := map[string]*os.File{}

@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
-// RuleAwaitFollowers is what makes getcwd show another mount's rename at once. Leaving it out stands for a mount of an earlier release.
+// RuleAwaitFollowers is what makes getcwd show another mount's rename at once.
 var RuleAwaitFollowers = rule.Declare("a folder's rename waits for the mounts that follow it")
 
 // moves has a folder's rename return only once getcwd shows it on the other mounts. A rename revokes the folder's AccessKey
@@ -23,7 +22,7 @@ type moves struct {
 
 // announce follows this mount's own rename of a node, which may be nil.
 func (m *moves) announce(ctx context.Context, n *node) {
-	if n == nil || !n.isDir || !level.RollCalls.Open(m.client.Level()) || !RuleAwaitFollowers.Kept() {
+	if n == nil || !n.isDir || !RuleAwaitFollowers.Kept() {
 		return
 	}
 	m.announcing.Add(1)
@@ -37,7 +36,7 @@ func (m *moves) expect(n *node) {
 	m.mu.RLock()
 	_, used := m.recent[n]
 	used = used && n.parent != nil && !n.movedHere
-	if m.mu.RUnlock(); used && level.RollCalls.Open(m.client.Level()) {
+	if m.mu.RUnlock(); used {
 		ctx, cancel := context.WithTimeout(m.ctx, clock.LeaseTerm/3)
 		defer cancel()
 		_, _, _ = m.client.LeaseOwners(ctx, n.ino) // The mount follows by itself in any case.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -80,16 +79,14 @@ func (n *node) setLease(of *party, lease *fsclient.Tenure) {
 	}
 }
 
-func (p *programs) knowsWriters() bool { return level.RollCalls.Open(p.client.Level()) }
-
 // lackLease needs n.mu.
 func (p *programs) lackLease(n *node) bool {
-	return n.runners.lacksLease() || n.writers.lacksLease() && p.knowsWriters()
+	return n.runners.lacksLease() || n.writers.lacksLease()
 }
 
 // cover returns once the owner knows whether the file is run or written here.
 func (p *programs) cover(ctx context.Context, n *node) error {
-	if err := p.lease(ctx, n, &n.runners, p.client.LeaseRun); err != nil || !p.knowsWriters() {
+	if err := p.lease(ctx, n, &n.runners, p.client.LeaseRun); err != nil {
 		return err
 	}
 	return p.lease(ctx, n, &n.writers, p.client.LeaseWriting)
@@ -120,9 +117,7 @@ func (p *programs) admit(r *request, h *handle) error {
 	if !h.runs() && accessFor(h.flags)&unix.W_OK == 0 {
 		return nil
 	}
-	switch known, err := p.client.Offers(ctx, level.RollCalls); {
-	case err != nil:
-		return err
+	switch {
 	case h.runs():
 		if err := p.admitRunner(ctx, h); err != nil {
 			return err
@@ -134,7 +129,7 @@ func (p *programs) admit(r *request, h *handle) error {
 			return nil
 		}
 		return p.cover(ctx, n)
-	case !known || !h.writes():
+	case !h.writes():
 		h.joinParty()
 		return p.client.CheckNotRun(ctx, new(n.lastAttr()))
 	}
@@ -162,13 +157,13 @@ func (p *programs) admitRunner(ctx context.Context, h *handle) error {
 	n := h.node
 	n.mu.Lock()
 	unwritten := n.unwritten
-	if n.mu.Unlock(); !unwritten && p.knowsWriters() {
+	if n.mu.Unlock(); !unwritten {
 		if err := p.client.CheckNotWritten(ctx, n.ino); err != nil {
 			return err
 		}
 	}
 	h.joinParty()
-	if err := p.cover(ctx, n); err != nil || !p.knowsWriters() {
+	if err := p.cover(ctx, n); err != nil {
 		return err
 	}
 	n.mu.Lock()

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -50,7 +49,7 @@ func (s *saver) enable(opts *Options) {
 // prepare is for a write that has the inode's lock. It reports whether the write may be answered before it is saved, and
 // gets the lease for that when it is time.
 func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
-	if s.limit == 0 || flags&unix.O_DSYNC != 0 || r.Replayed() || !level.UnsavedWrites.Open(s.fs.client.Level()) {
+	if s.limit == 0 || flags&unix.O_DSYNC != 0 || r.Replayed() {
 		return false, nil
 	}
 	n, u := h.node, &h.node.unsaved
@@ -71,7 +70,6 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 	}
 	n.askedAt = leaseClock.Now()
 	n.mu.Unlock()
-	breakIsNoted := level.Pleas.Open(s.fs.client.Level())
 	lease, err := h.LeaseUnsaved(r.Context(), userOf(r))
 	if n.mu.Lock(); err != nil {
 		return false, err
@@ -87,9 +85,7 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 		u.unsavedRecord = unsavedRecord{Node: n.id}
 		u.record = unsavedRecords.Add(s.fs.state.ledger, u.unsavedRecord)
 	}
-	if u.SavedAt = 0; breakIsNoted {
-		u.SavedAt = lease.AttrAtGrant().DataVersion
-	}
+	u.SavedAt = lease.AttrAtGrant().DataVersion
 	return true, nil
 }
 

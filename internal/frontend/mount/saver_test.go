@@ -16,10 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // startFrame opens a new file, and makes the writes that wait for their commits even with --save-on-close.
@@ -313,18 +311,6 @@ func TestASuccessorThatIsShutOutFromItsStartTellsOfLostWrites(t *testing.T) {
 
 // statFresh asks for a name that no cache knows.
 func (f folder) statFresh() (os.FileInfo, error) { return os.Stat(f.path(fmt.Sprint(rand.Uint64()))) }
-
-func TestAFileThatWasRewrittenBeforeALossWasKnownIsRenamedBeforeFinalizing(t *testing.T) {
-	knownbug.Open(t, "F33", "the rename's error is rename")
-	a, b := beforeFinalizing(t, level.Four, "plain", mount.RuleSaveAtOnce, mount.RulePromptSaves)
-	release := b.holdSaves()
-	frame := b.startFrame("frame", os.O_WRONLY)
-	add(t, frame, "lost")
-	a.write("frame", "again")
-	release()
-	wantError(t, frame.Close(), unix.EIO)
-	wantEqual(t, "the rename's error", os.Rename(b.path("frame"), b.path("frame.exr")), nil)
-}
 
 func TestUnsavedWritesOutliveTheServingProcess(t *testing.T) {
 	a, b := withKeeper(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)

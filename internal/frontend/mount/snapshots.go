@@ -15,7 +15,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -88,9 +87,6 @@ func (s *snapshots) claims(r *request) (bool, error) {
 func (s *snapshots) isFolder(ctx context.Context, dir fusedev.NodeID, names []byte) (bool, error) {
 	if dir != fusedev.RootID || !bytes.HasPrefix(names, []byte(fsop.SnapshotsDir+"\x00")) {
 		return false, nil
-	}
-	if offered, err := s.client.Offers(ctx, level.Snapshots); !offered {
-		return false, err
 	}
 	found, err := s.client.Lookup(ctx, s.client.Facts().Root, fsop.SnapshotsDir)
 	return found.Ino == 0, err

@@ -41,7 +41,7 @@ type unsavedRecord struct {
 	VersionsAfter requestTag
 	// ShortAt is the version of the bytes that are Short.
 	ShortAt ident.Pos
-	// SavedAt is the version of the bytes after this mount's last change. It is zero unless the owner would note a break of the lease.
+	// SavedAt is the version of the bytes after this mount's last change. It is zero if that is unknown.
 	SavedAt ident.Pos
 }
 

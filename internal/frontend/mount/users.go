@@ -9,9 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
-	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -41,9 +39,9 @@ func userOf(r *request) fsop.User {
 
 // asCaller makes a change that the caller's groups and capabilities can only allow or forbid. Reading those takes a tenth of
 // a create's time. So if the caller seems to own the inodes, the change is sent without them first, and again if it is refused.
-func asCaller(client *fsclient.Client, r *request, whole func() fsop.User, change func(fsop.User) error, inodes ...*node) error {
+func asCaller(r *request, whole func() fsop.User, change func(fsop.User) error, inodes ...*node) error {
 	isOthers := func(n *node) bool { return n.lastAttr().UID != r.Uid }
-	if level.CallersByID.Open(client.Level()) && !slices.ContainsFunc(inodes, isOthers) {
+	if !slices.ContainsFunc(inodes, isOthers) {
 		if err := change(fsop.User{UID: r.Uid, GID: r.Gid, Limited: true, IDsOnly: true}); !errors.Is(err, fs.ErrPermission) {
 			return err
 		}

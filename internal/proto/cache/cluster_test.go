@@ -60,7 +60,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	c.ownerTier = c.newTier()
 	c.ownerStore = must(c.ownerTier.Open(t.Context(), 0, 1, nil))
 	server := wire.NewServer(wire.ServerOptions{Credential: c.credential(creds.Node)})
-	fsop.Locate.Handle(server, c.locate)
+	fsop.LocateNear.Handle(server, c.locate)
 	c.serve("owner", server)
 	c.grow(nodes)
 	time.Sleep(time.Minute)
@@ -81,7 +81,8 @@ func (c *cluster) serve(host string, server *wire.Server) {
 	c.t.Cleanup(server.Close)
 }
 
-func (c *cluster) locate(_ context.Context, _ creds.Identity, name *chunk.Name, _ []byte) (*fsop.LocateReply, [][]byte, error) {
+func (c *cluster) locate(_ context.Context, _ creds.Identity, req *fsop.LocateRequest, _ []byte) (*fsop.LocateReply, [][]byte, error) {
+	name := &req.Name
 	c.locates.Add(1)
 	found, _ := c.places.Load(*name)
 	switch place := found.(type) {

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -70,21 +69,16 @@ func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshR
 
 // isInLog reports whether a chunk's owner promptly says that only the log has it. It asks by reading none of its bytes.
 func (s *Service) isInLog(ctx context.Context, name chunk.Name) bool {
-	if !s.readsNear() {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(ctx, pingAfter)
 	defer cancel()
 	_, _, err := fsop.ReadFresh.Call(ctx, s.peers, s.placements.router.Addr(name.Ino.Shard()), &fsop.FreshRequest{Name: name})
 	return err == nil
 }
 
-func (s *Service) readsNear() bool { return level.NearReads.Open(s.placements.current().table.Level) }
-
 // askOwner returns a chunk's place in a pack, or else its bytes. If those fail their checksums, the error is errBadCopy.
 // Within ownZone, the packed parts of a changed or cloned chunk come from the bucket too.
 func (s *Service) askOwner(ctx context.Context, name chunk.Name, within reach) (chunk.Location, chunk.Summed, error) {
-	for refer := s.readsNear(); ; refer = false {
+	for refer := true; ; refer = false {
 		var reply *fsop.LocateReply
 		var payload []byte
 		err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {

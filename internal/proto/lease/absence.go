@@ -87,7 +87,7 @@ func (l *link) rest() {
 	ctx, cancel := context.WithTimeout(h.life, clock.LeaseTerm)
 	defer cancel()
 	h.mu.Lock()
-	vouchedFor := h.contacts.suffice
+	vouchedFor := len(h.contacts.chosen) > 0
 	h.mu.Unlock()
 	if !vouchedFor && h.Routes.Has(l.addr) {
 		_, _, _ = restMethod.Call(ctx, h.Client, l.addr, &leaveRequest{Holder: h.ID}) // or some removed files are kept longer

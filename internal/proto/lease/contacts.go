@@ -27,15 +27,13 @@ type contacts struct {
 	ranked  []string
 	chosen  []string
 	shunned map[string]clock.Instant // until when
-	// suffice is set once every node knows of contacts. Until then they are only relays.
-	suffice bool
 }
 
-// SetContacts gives the nodes that may be contacts, the best first. Unless two suffice, the caller must keep following all.
-func (h *Holder) SetContacts(ranked []string, suffice bool) {
+// SetContacts gives the nodes that may be contacts, the best first.
+func (h *Holder) SetContacts(ranked []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.contacts.ranked, h.contacts.suffice = ranked, suffice
+	h.contacts.ranked = ranked
 	h.chooseContacts()
 }
 
@@ -59,11 +57,11 @@ func (h *Holder) chooseContacts() {
 	}
 }
 
-func (c *contacts) has(addr string) bool { return c.suffice && slices.Contains(c.chosen, addr) }
+func (c *contacts) has(addr string) bool { return slices.Contains(c.chosen, addr) }
 
 func (c *contacts) ids() (ids contactIDs) {
-	for i := 0; c.suffice && i < len(c.chosen); i++ {
-		ids[i] = contactIDOf(c.chosen[i])
+	for i, addr := range c.chosen {
+		ids[i] = contactIDOf(addr)
 	}
 	return ids
 }

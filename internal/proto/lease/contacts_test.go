@@ -17,7 +17,7 @@ func (w *world) throughContacts(observer Observer) (*owner, *reader) {
 	w.node("n1")
 	w.node("n2")
 	r := w.reader("c0", observer)
-	r.SetContacts(threeNodes[1:], true)
+	r.SetContacts(threeNodes[1:])
 	for i := range 3 {
 		r.fetch(o, testKey(i))
 	}
@@ -80,8 +80,8 @@ func TestANodeThatIsNeverPolledKnowsWhoIsSilent(t *testing.T) {
 	inWorld(t, func(w *world) {
 		_, cutOff := w.throughContacts(nil)
 		far, leaver, stayer := w.node("n3"), w.reader("c1", nil), w.reader("c2", nil)
-		leaver.SetContacts(threeNodes[1:], true)
-		stayer.SetContacts(threeNodes[1:], true)
+		leaver.SetContacts(threeNodes[1:])
+		stayer.SetContacts(threeNodes[1:])
 		w.Net.Pause("n0") // the first registrar
 		defer w.Net.Resume("n0")
 		time.Sleep(4 * attendanceEvery)

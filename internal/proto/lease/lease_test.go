@@ -167,7 +167,7 @@ func TestAHolderThatPollsAheadIsNotToldOfAHandoff(t *testing.T) {
 		o, r := w.open(from, nil), w.reader("c0", nil)
 		r.fetch(o, testKey(0))
 		r.fetch(o, testKey(1))
-		r.SetContacts([]string{to.Addr}, true)
+		r.SetContacts([]string{to.Addr})
 		r.keepHitting(testKey(0), 3*pollWait+time.Second)
 		o = o.handOff(to)
 		if told := from.lastNotice.Load(); told != 0 {

@@ -288,7 +288,7 @@ func (l *link) renewed(tenures []*Tenure, reply *renewReply, sent clock.Instant)
 	var extended []*Tenure
 	h.mu.Lock()
 	now := h.Clock.Now()
-	if reply.Poll || !h.contacts.suffice {
+	if reply.Poll || len(h.contacts.chosen) == 0 {
 		l.keepPolling(now)
 	}
 	for i, t := range tenures {

@@ -36,7 +36,7 @@ func (w *world) widely(nodes int) *widely {
 		r.tables = append(r.tables, table)
 		r.leases = append(r.leases, r.Accept(r.Ask(), i, n.Addr, table.Grant(r.ID, key)).Lease(key))
 	}
-	r.SetContacts([]string{wiretest.Addr("n0"), wiretest.Addr("n1")}, false)
+	r.SetContacts([]string{wiretest.Addr("n0"), wiretest.Addr("n1")})
 	return r
 }
 

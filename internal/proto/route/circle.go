@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -39,10 +38,9 @@ func (r *Router) encircles(t *Table, node int) bool {
 	return !dayNodes.Reached(node) || r.sampled(t, t.Nodes[node].Addr)
 }
 
-// sampled is true of every node until all know of contacts, since a client must poll them all until then.
 func (r *Router) sampled(t *Table, addr string) bool {
 	draw := float64(xxh3.HashStringSeed(addr, uint64(r.self()))) / math.MaxUint64
-	return !level.Contacts.Open(t.Level) || draw <= config.CircleShare(r.crowd.Load(), len(t.Nodes))
+	return draw <= config.CircleShare(r.crowd.Load(), len(t.Nodes))
 }
 
 func (t *Table) runsByDay(addr string) bool {

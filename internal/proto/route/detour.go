@@ -169,9 +169,6 @@ func (r *Router) serveIntroductions(server *wire.Server) {
 	})
 	server.IntroduceBy(func(ctx context.Context, addr string, client ident.Client, from string) error {
 		_, _, err := introduceMethod.Call(ctx, r.client, addr, &introduction{Client: client, Origin: from})
-		if wire.Is(err, wire.Invalid) { // A node of an earlier release lacks the method.
-			return nil
-		}
 		return err
 	})
 }
