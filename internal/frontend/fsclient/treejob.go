@@ -2,12 +2,8 @@ package fsclient
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -27,24 +23,6 @@ func (c *Client) Condemn(ctx context.Context, req *treejob.CondemnRequest) error
 // Arrivals is treejob.Arrivals.
 func (c *Client) Arrivals(ctx context.Context, req *treejob.ArrivalsRequest) (*treejob.ArrivalsReply, error) {
 	return call(ctx, c, treejob.Arrivals, req.Folder.Shard(), req)
-}
-
-// AllTellArrivals reports whether no node that answers lacks that method, as one of 0.4.0 does. It asks each.
-func (c *Client) AllTellArrivals(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, clock.LeaseTerm)
-	defer cancel()
-	var asks sync.WaitGroup
-	var lacking atomic.Bool
-	for _, node := range c.router.Table().Nodes {
-		asks.Go(func() {
-			_, _, err := treejob.Arrivals.Call(ctx, c.wire, node.Addr, &treejob.ArrivalsRequest{Folder: ident.Root, Since: ^ident.Pos(0)})
-			if wire.Is(err, wire.Invalid) && !node.Spot {
-				lacking.Store(true)
-			}
-		})
-	}
-	asks.Wait()
-	return !lacking.Load()
 }
 
 type principalKey struct{}

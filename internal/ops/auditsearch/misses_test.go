@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/project/survey"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -67,17 +68,18 @@ func TestASearchMissesNothingThatWasLogged(t *testing.T) {
 	})
 }
 
-func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) { searchChmodsOfLinks(t, level.Current) }
+func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) { searchChmodsOfLinks(t) }
 
 func TestAChmodOfALinkFromBeforeTheUpgradeHasItsPath(t *testing.T) {
 	knownbug.Open(t, "Q19", "a chmod is not found")
-	searchChmodsOfLinks(t, level.Four)
+	defer namespace.PlantAt(level.Four)()
+	searchChmodsOfLinks(t)
 }
 
-func searchChmodsOfLinks(t *testing.T, at level.Level) {
+func searchChmodsOfLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, root := t.Context(), fsop.User{}
-		cluster := must(simcluster.Up(ctx, simcluster.Options{Shards: 1, Level: at}))
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Shards: 1}))
 		defer cluster.Close()
 		c, operator := must(cluster.Client(ctx, "desk", "a")), cluster.Admin()
 		must(0, operator.ChangePolicy(ctx, config.PolicyChange{Audit: new(true)}))

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -26,7 +25,7 @@ func (r *repairer) doubtfulMarks() []ident.Ino {
 			inos = append(inos, ino)
 		}
 	}
-	if !anyPublishes || !level.OutsideNames.Open(r.Router.Table().Level) {
+	if !anyPublishes {
 		return nil
 	}
 	slices.Sort(inos)

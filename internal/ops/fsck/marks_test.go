@@ -6,6 +6,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -50,12 +51,15 @@ func TestAHalfMovedFileIsPublishedJustInAFolderForThat(t *testing.T) {
 }
 
 func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Four}, func(w *world) {
+	raise := namespace.PlantAt(level.Four)
+	defer raise()
+	simulateAlone(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
 		dirs := w.apart(2)
 		file := w.put(dirs[0], "frame", 1)
 		_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: dirs[1], Name: "frame", Ino: file})
 		w.must(err)
 		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, file))
+		raise()
 		w.must(w.Finalize(w.ctx))
 		w.salvageWithout(nil, func() {})
 		_, err = w.repair()
@@ -68,12 +72,15 @@ func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
 
 func TestARepairLeavesTheMarkFromBeforeTheUpgradeOfAHalfLinkedFile(t *testing.T) {
 	knownbug.Open(t, "D39", "has lost its own mark")
-	simulate(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Four}, func(w *world) {
+	raise := namespace.PlantAt(level.Four)
+	defer raise()
+	simulateAlone(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
 		dirs := w.apart(3)
 		library, work, file := dirs[0], dirs[1], w.put(dirs[2], "frame", 1)
 		w.rename(dirs[2], "frame", work)
 		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, library))
 		w.must(w.c.MakeImmutableWhenReadOnly(w.ctx, root, file))
+		raise()
 		w.must(w.Finalize(w.ctx))
 		w.salvageWithout([]ident.Ino{library}, func() {
 			_, err := w.c.Link(w.ctx, root, fsop.Link{Dir: library, Name: "frame", Ino: file})

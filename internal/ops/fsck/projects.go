@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -64,7 +63,7 @@ func (r *repairer) relist(ctx context.Context) error {
 	for _, claim := range r.tree.claims {
 		hasProjects = hasProjects || claim.Project != 0
 	}
-	if !hasProjects || !level.Stakes.Open(r.Router.Table().Level) {
+	if !hasProjects {
 		return nil
 	}
 	_, err := ask(ctx, r.checker, project.RelistAll, ident.Root.Shard(), &wire.Empty{})

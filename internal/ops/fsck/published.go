@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -15,9 +14,7 @@ func (c *checker) readPublications(ctx context.Context, shard ident.Shard) (*aud
 	all := &audit.Lineage{}
 	for request := (&audit.PublicationsRequest{Shard: shard}); ; {
 		page, err := ask(ctx, c, audit.Publications, shard, request)
-		if wire.Is(err, wire.Invalid) { // An owner of 0.3.0 knows no notes, and its shard has none.
-			return all, nil
-		} else if err != nil || len(page.Notes) == 0 {
+		if err != nil || len(page.Notes) == 0 {
 			return all, err
 		}
 		all.Add(page)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/salvage"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
@@ -256,20 +255,6 @@ func TestNotesAndReplacedFilesGoOnceTheNewOnesAreFlushed(t *testing.T) {
 			w.Errorf("%d notes are left", notes)
 		}
 		w.expectHarm()
-	})
-}
-
-func TestNoNoteIsStoredBeforeTheUpgradeIsFinalized(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 77, Shards: 1, Level: level.Oldest}, func(w *world) {
-		x := &texture{dir: ident.Root, name: "texture"}
-		x.publish(w, x.draft(w, ident.Root, ident.Root))
-		x.publish(w, x.draft(w, ident.Root, ident.Root))
-		before := w.countNotes()
-		w.must(w.Finalize(w.ctx))
-		x.publish(w, x.draft(w, ident.Root, ident.Root))
-		if after := w.countNotes(); before != 0 || after != 1 {
-			w.Errorf("there are %d notes before, and %d after", before, after)
-		}
 	})
 }
 

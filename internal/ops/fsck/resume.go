@@ -14,7 +14,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 )
 
@@ -44,9 +43,7 @@ type savedHeader struct {
 func (c *checker) resumeShard(ctx context.Context, shard ident.Shard) (*audit.ShardReport, error) {
 	now := time.Now()
 	last, err := ask(ctx, c, audit.LastSalvage, shard, &audit.ShardRequest{Shard: shard})
-	if wire.Is(err, wire.Invalid) { // An owner of 0.3.0 does not say, so no saved result can be trusted.
-		return c.auditShard(ctx, shard)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	header, report := c.saved(shard)

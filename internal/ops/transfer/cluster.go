@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -202,7 +201,7 @@ func (*cluster) vouches(copied, original *node) bool {
 
 // vouch has nothing to do after put or restate, whose change has the mark.
 func (c *cluster) vouch(ctx context.Context, copied, original *node) {
-	if !c.vouches(copied, original) && level.Fingerprints.Open(c.client.Level()) {
+	if !c.vouches(copied, original) {
 		_, _ = c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: copied.Ino, Mtime: &original.Mtime, Original: original.fingerprint(), Compared: copied.DataVersion})
 	}
 }

@@ -30,7 +30,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -134,9 +133,7 @@ type Job struct {
 // Import copies a local folder's contents to a path in the cluster, which it makes. The client should be in the Background.
 // A failure that concerns one name is only reported and counted.
 func (j *Job) Import(ctx context.Context, client *fsclient.Client, user fsop.User, folder, at string) error {
-	if err := level.Imports.Check(client.Level()); err != nil {
-		return err
-	} else if client.Facts().ReadOnly && !j.DryRun {
+	if client.Facts().ReadOnly && !j.DryRun {
 		return errors.New("the credential is read-only: use one that may write")
 	}
 	target := newCluster(client, user)

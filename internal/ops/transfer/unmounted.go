@@ -13,7 +13,6 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -230,7 +229,7 @@ func (j *Job) isMount(f *folder) bool {
 
 // markFolder passes over a failure, since a user may import into a folder of another's.
 func (j *Job) markFolder(ctx context.Context, f *folder, mark uint64) {
-	if c := j.bare.target.(*cluster); !j.DryRun && f.to.Original != mark && level.Fingerprints.Open(c.client.Level()) {
+	if c := j.bare.target.(*cluster); !j.DryRun && f.to.Original != mark {
 		if _, err := c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: f.to.Ino, Mtime: &f.to.Mtime, Original: mark}); err == nil {
 			f.changed.Store(true)
 		}

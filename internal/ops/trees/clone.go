@@ -27,14 +27,12 @@ type cloning struct {
 	// givenPath is treejob.Spec.Path.
 	givenPath string
 	lineage   uint64 // It is treejob.Job.Lineage.
-	// toldArrivals is set if no owner runs 0.4.0. Should one come back, the clone fails.
-	toldArrivals bool
 	// links has a *firstLink for each file of the source that has several names.
 	links sync.Map
 	ledger
 }
 
-func (c *cloning) catchesUp() bool { return c.snapshot == 0 && c.toldArrivals }
+func (c *cloning) catchesUp() bool { return c.snapshot == 0 }
 
 // namesSnapshots reports whether a path leads into the folder of snapshots. As in a mount, a real entry hides that.
 func (j *Job) namesSnapshots(ctx context.Context, names []string) (bool, error) {
@@ -153,9 +151,7 @@ func (c *cloning) copyListed(ctx context.Context, from place, last state, dir id
 	if err == nil && c.checksPlaces() {
 		copied, err = c.copyChecked(ctx, from, inode, last, dir, name)
 	} else if err == nil {
-		if copied, err = c.copyInode(ctx, from, inode, dir, name); inode.IsDir() && !c.toldArrivals {
-			err = cmp.Or(c.checkStayed(ctx, from), err)
-		}
+		copied, err = c.copyInode(ctx, from, inode, dir, name)
 	}
 	if c.snapshot == 0 && from.dir != nil && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
 		if now, again := c.source.Stat(ctx, from.Ino); errors.Is(again, syscall.ESTALE) || again == nil && now.Nlink == 0 {

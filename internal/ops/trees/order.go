@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
@@ -21,9 +20,6 @@ const withdrawWithin = 10 * time.Second
 // Clone has the cluster copy a file or a tree as `cp -a` would, but share the files' bytes. The source may be in a snapshot.
 // If it is live, each file is as it was at one moment, though not all at the same.
 func (j *Job) Clone(ctx context.Context, from, to string) error {
-	if err := level.Snapshots.Check(j.client.Level()); err != nil {
-		return err
-	}
 	c := &cloning{Job: j, source: j.live}
 	source, err := c.findSource(ctx, from)
 	if err = cmp.Or(err, source.checkSpelling(from)); err != nil {
@@ -40,7 +36,7 @@ func (j *Job) Clone(ctx context.Context, from, to string) error {
 // otherwise changes nothing.
 func (j *Job) Remove(ctx context.Context, path string) error {
 	names, err := splitPath(path)
-	if err = cmp.Or(err, level.Snapshots.Check(j.client.Level())); err != nil {
+	if err != nil {
 		return err
 	} else if len(names) == 0 {
 		return errors.New("the root cannot be removed: name a file or a folder in it")
@@ -80,7 +76,7 @@ func (j order) follow(ctx context.Context, snapshot ident.Epoch) error {
 		return syscall.EROFS
 	}
 	spec := treejob.Spec{ID: ident.NewRandom().Uint64(), User: j.user, Target: j.target.ordered(), Source: j.source.ordered(), Snapshot: snapshot}
-	if level.GuardedJobs.Open(j.client.Level()) && len(j.source.path) <= longestPath {
+	if len(j.source.path) <= longestPath {
 		spec.Path = j.source.path
 	}
 	for req := (treejob.Request{Spec: spec, WillConfirm: spec.IsRemoval()}); ; req.Follow = true {

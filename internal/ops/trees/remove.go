@@ -59,7 +59,7 @@ func (j *Job) remove(ctx context.Context, at place) error {
 
 // condemn keeps a folder in its parent until the job is over. It fails with ESTALE if the folder has left already.
 func (j *Job) condemn(ctx context.Context, folder place) error {
-	if !j.guarded || folder.Type != syscall.S_IFDIR {
+	if folder.Type != syscall.S_IFDIR {
 		return nil
 	}
 	return j.client.Condemn(ctx, &treejob.CondemnRequest{Folder: folder.Ino, Parent: folder.dir.Ino, By: j.ref})

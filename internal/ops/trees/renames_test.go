@@ -19,7 +19,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -84,19 +83,8 @@ func TestARemovalFollowsNoFolderOutOfItsTree(t *testing.T) {
 	})
 }
 
-func TestARemovalFollowsNoFolderOutOfItsTreeBeforeTheUpgrade(t *testing.T) {
-	knownbug.Open(t, "D2", "the folder that was moved out is harmed")
-	withShotAt(t, level.Four, func(s studio) {
-		for _, delay := range []time.Duration{15 * time.Millisecond, 19 * time.Millisecond, 25 * time.Millisecond} {
-			if s.rescue(delay, false) {
-				s.Fatal("the folder that was moved out is harmed")
-			}
-		}
-	})
-}
-
-func TestACloneHasWhatMovedBehindItsWalkBeforeTheUpgrade(t *testing.T) {
-	withShotAt(t, level.Four, func(s studio) {
+func TestACloneHasWhatMovedBehindItsWalkAtThePreviousLevel(t *testing.T) {
+	withShotAt(t, level.Previous, func(s studio) {
 		s.must(s.tree.MkdirAll("src/late", 0o755), s.tree.WriteFile("src/late/f", nil, 0o644))
 		defer trees.BeforeCopying(func(path string) {
 			if strings.HasSuffix(path, "/late") {
@@ -424,7 +412,7 @@ func TestACloneThatHasWaitedDoesNotFollowItsShowToAnotherName(t *testing.T) {
 				s.Errorf("the clone gives %v", err)
 			}
 		})
-		for name, wasMoved := range map[string]bool{"cur": true, "still": false} { // A command of 0.4.0 sends no path.
+		for name, wasMoved := range map[string]bool{"cur": true, "still": false} { // A command sends no path that is too long.
 			req := &treejob.Request{Spec: treejob.Spec{
 				ID: uint64(len(name)), Target: treejob.Place{Dir: ident.Root, Name: "of-" + name}, Source: treejob.Place{Dir: s.ino(name), Name: "sh0", Ino: s.ino(name + "/sh0")},
 			}}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -48,7 +47,7 @@ func NewRunner(o node.Options, addr string) treejob.Runner {
 		defer client.Close()
 		ctx = client.ActFor(ctx, &fsop.Principal{Actor: run.By, Project: run.Project})
 		j := NewJob(client, run.User)
-		j.project, j.ref, j.guarded = run.Project, treejob.Ref{Dir: run.Target.Dir, ID: run.ID}, level.GuardedJobs.Open(client.Level())
+		j.project, j.ref = run.Project, treejob.Ref{Dir: run.Target.Dir, ID: run.ID}
 		run.Progress(func() (done, total int64) { return j.Done.Load(), j.Total.Load() })
 		return (&running{Job: j, run: run, clock: o.Clock, attempt: o.Random.Uint64()}).finish(ctx)
 	}
@@ -103,7 +102,6 @@ func (r *running) enter(ctx context.Context, tree fsclient.Bulk, named treejob.P
 // buildClone starts afresh, since an earlier runner may still be changing what it has built.
 func (r *running) buildClone(ctx context.Context) error {
 	c := &cloning{Job: r.Job, source: r.client.Bulk(r.run.Snapshot), snapshot: r.run.Snapshot, clock: r.clock, givenPath: r.run.Path, lineage: r.run.Lineage}
-	c.toldArrivals = r.guarded || c.snapshot == 0 && r.client.AllTellArrivals(ctx)
 	source := place{path: treejob.SourcePath, DirEntry: fsop.DirEntry{Entry: fsop.Entry{Ino: r.run.Source.Ino}}}
 	err := r.tidy(ctx)
 	if errors.Is(err, errUntidy) { // The end of the run tries again.

@@ -41,9 +41,7 @@ type Job struct {
 	user           fsop.User
 	project        ident.Project // Unless it is zero, a runner must keep to it, since its own credential reaches everything.
 	files, folders *semaphore.Weighted
-	// ref names the job in a runner, and guarded says that level.GuardedJobs was open when the run began.
-	ref     treejob.Ref
-	guarded bool
+	ref            treejob.Ref // It names the job in a runner.
 }
 
 // NewJob prepares a job for a user.
@@ -57,7 +55,7 @@ func NewJob(client *fsclient.Client, user fsop.User) *Job {
 // uncounted returns the same job with counts of its own, for work that is no progress.
 func (j *Job) uncounted() *Job {
 	other := NewJob(j.client, j.user)
-	other.project, other.ref, other.guarded = j.project, j.ref, j.guarded
+	other.project, other.ref = j.project, j.ref
 	return other
 }
 

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
@@ -133,7 +132,7 @@ func (w *warmer) resolve(ctx context.Context, name string) (item, error) {
 	switch {
 	case err != nil:
 		return item{}, err
-	case found.Ino == 0 && name == "/"+fsop.SnapshotsDir && level.Snapshots.Open(w.Router.Table().Level):
+	case found.Ino == 0 && name == "/"+fsop.SnapshotsDir:
 		return item{}, errNoSnapshotNamed
 	case found.Ino == 0:
 		return item{}, fmt.Errorf("%w: give a path from the file system's root, or one inside a mount", syscall.ENOENT)

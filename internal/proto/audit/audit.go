@@ -185,8 +185,7 @@ type RepairRequest struct {
 	GiveBack *Publication
 	// Hold makes changes of an inode's names wait for HoldTerm, and Release ends that.
 	Hold, Release ident.Ino
-	// Mark needs level.OutsideNames.
-	Mark *MarkRepair
+	Mark          *MarkRepair
 }
 
 // Shard returns the shard that the repair is for.

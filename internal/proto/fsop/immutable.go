@@ -25,7 +25,7 @@ const (
 // Store returns once the bucket has the record that made an inode immutable, and all before it.
 var Store = wire.Method[InodeRequest, Stored]{ID: 460, Name: "store-immutable", Role: creds.ReadOnly, Confined: wire.ByInodes}
 
-// StoreChanges returns once the bucket has an inode's last change, and all before it. It needs level.StoredPaths.
+// StoreChanges returns once the bucket has an inode's last change, and all before it.
 var StoreChanges = wire.Method[InodeRequest, Stored]{ID: 461, Name: "store-changes", Role: creds.Client, Confined: wire.ByInodes}
 
 // IsImmutable reports whether a file's bytes, or a directory's entries, can no longer change.

@@ -23,7 +23,7 @@ var (
 	LeaseRun = wire.Method[InodeRequest, StatReply]{ID: 242, Name: "lease-run", Role: creds.ReadOnly, Confined: wire.ByInodesAtOnce, Inline: true}
 	// CheckNotRun revokes KindRun, and fails with ETXTBSY if another client leases it again.
 	CheckNotRun = wire.Method[InodeRequest, wire.Empty]{ID: 243, Name: "check-not-run", Role: creds.ReadOnly, Confined: wire.ByInodes}
-	// LeaseWriting is LeaseRun for WritingKey. It and the two that follow need level.RollCalls.
+	// LeaseWriting is LeaseRun for WritingKey.
 	LeaseWriting = wire.Method[InodeRequest, StatReply]{ID: 244, Name: "lease-writing", Role: creds.Client, Confined: wire.ByInodesAtOnce, Inline: true}
 	// BeginWriting is LeaseWriting with a CheckNotRun before and after it.
 	BeginWriting = wire.Method[InodeRequest, StatReply]{ID: 245, Name: "begin-writing", Role: creds.Client, Confined: wire.ByInodes}
@@ -32,5 +32,5 @@ var (
 )
 
 // AwaitFollowers comes after a directory's rename. It revokes the lease of LeaseOwners, whose holders show their kernels the new
-// place before they confirm. It needs level.RollCalls.
+// place before they confirm.
 var AwaitFollowers = wire.Method[InodeRequest, wire.Empty]{ID: 247, Name: "await-followers", Role: creds.Client, Confined: wire.ByInodes}

@@ -10,7 +10,7 @@ import (
 )
 
 // Put makes a change that has any of Create.Whole, SetAttr.Xattrs, SetAttr.Original and Link.Replaces, or an unnamed file Beside
-// an inode. An owner that would ignore those refuses this method. It needs level.Imports.
+// an inode. An owner that would ignore those refuses this method.
 var Put = wire.Method[Change, Reply]{ID: 470, Name: "put", Role: creds.Client, Confined: wire.ByInodes, Lane: wire.Bulk, Inline: true, Queues: true}
 
 // NeedsPut reports whether the change must go by Put.

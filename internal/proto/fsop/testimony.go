@@ -14,7 +14,7 @@ import (
 const SkippedPositions = 1 << 26
 
 // Testify tells an owner of a position that the client saw committed before the log skipped. If the log lacks it, the call
-// fails with wire.NotOwner, and the shard waits for a salvage. It needs level.ClientWitnesses.
+// fails with wire.NotOwner, and the shard waits for a salvage.
 var Testify = wire.Method[Testimony, wire.Empty]{ID: 227, Name: "testify", Role: creds.Client, Confined: wire.NoFiles}
 
 // Testimony is what a client says in Testify.

@@ -22,9 +22,9 @@ var (
 	BeginAdoption = wire.Method[AdoptRequest, wire.Empty]{ID: 669, Name: "begin-adoption", Role: creds.Node}
 	// Tag puts inodes into the project of a folder that they are in.
 	Tag = wire.Method[TagRequest, wire.Empty]{ID: 672, Name: "tag", Role: creds.Admin}
-	// TagNames is Tag with the names of those inodes, and needs level.Stakes. It returns those that must be looked up again.
+	// TagNames is Tag with the names of those inodes. It returns those that must be looked up again.
 	TagNames = wire.Method[MetNames, MetNames]{ID: 668, Name: "tag-names", Role: creds.Node, Lane: wire.Bulk}
-	// BeginRelisting asks the root's shard to find the names of all unlisted files. It and the next three need level.Stakes.
+	// BeginRelisting asks the root's shard to find the names of all unlisted files.
 	BeginRelisting = wire.Method[wire.Empty, wire.Empty]{ID: 666, Name: "begin-relisting", Role: creds.Node}
 	// RelistAll has it find those of all files in projects, and returns once they have been told.
 	RelistAll = wire.Method[wire.Empty, wire.Empty]{ID: 682, Name: "relist-all", Role: creds.Admin, Lane: wire.Bulk}
@@ -146,7 +146,7 @@ type Member struct {
 	OrWasIn ident.Project
 	// AtOnce asks the owner not to wait for an intent that may take the inode out of its project.
 	AtOnce bool
-	// Unlisted is MayLeave for a cluster at level.Stakes.
+	// Unlisted is MayLeave for a file whose names have yet to be listed.
 	Unlisted bool
 }
 

@@ -15,7 +15,7 @@ import (
 //msgp:vartuple Ref CondemnRequest ArrivalsRequest ArrivalsReply
 //msgp:limit arrays:65536
 
-// A folder's owner answers these. They need level.GuardedJobs, but a node that has Arrivals answers it at any level.
+// A folder's owner answers these.
 var (
 	// Condemn keeps a folder from being renamed until a job is over. It fails with ESTALE if the folder has left its parent.
 	Condemn = wire.Method[CondemnRequest, wire.Empty]{ID: 664, Name: "condemn", Role: creds.Node}

@@ -32,7 +32,7 @@ type Spec struct {
 	User           fsop.User
 	Target, Source Place
 	Snapshot       ident.Epoch // It has the Source, unless it is zero.
-	// Path led the caller from its root to the Source. It is empty before level.GuardedJobs.
+	// Path led the caller from its root to the Source. It is empty if it is too long.
 	Path string
 }
 

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -141,9 +140,6 @@ func (c *Cutter) attempt(ctx context.Context, s *config.Snapshot) error {
 func (c *Cutter) declare(ctx context.Context, s *config.Snapshot) error {
 	wanted, number := *s, new(ident.Epoch) // The change may still run after a failure.
 	err := c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) {
-		if err := level.Snapshots.Check(draft.Offered); err != nil {
-			return false, err
-		}
 		if _, err := draft.Snapshots.With(wanted); err != nil {
 			return false, err
 		}

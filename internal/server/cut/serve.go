@@ -7,7 +7,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -38,10 +37,7 @@ func (c *Cutter) serve() {
 	})
 	handle(c, Schedule, func(ctx context.Context, req *ScheduleRequest) (bool, error) {
 		return false, c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) {
-			err := level.Snapshots.Check(draft.Offered)
-			if err == nil {
-				err = draft.Snapshots.SetSeries(req.Every, req.Keep)
-			}
+			err := draft.Snapshots.SetSeries(req.Every, req.Keep)
 			return err == nil, err
 		})
 	})

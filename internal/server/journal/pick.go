@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -25,7 +24,7 @@ func (l *Log) MayPick(pos ident.Pos) bool {
 	}
 	v := l.service.view.Load()
 	segment := v.Segment(req.Segment)
-	return segment != nil && !l.service.hasAll(segment) && level.NoOldestNodes.Open(v.Level)
+	return segment != nil && !l.service.hasAll(segment)
 }
 
 // hasAll reports whether this node's volume should have all of a segment's records.

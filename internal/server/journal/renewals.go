@@ -9,7 +9,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -73,9 +72,6 @@ func (r *lastRenewals) describe(now clock.Instant) (told silences) {
 
 // weighRenewals needs all replicas but one of each segment, since those include one of any two.
 func weighRenewals(c *config.Config, id config.SegmentID, answers map[replicaID]sealReport) (found lastRenewals) {
-	if !level.ReplicatedRenewals.Open(c.Offered) {
-		return lastRenewals{}
-	}
 	for _, segment := range mustSeal(c, id, answers) {
 		heard := 0
 		for _, r := range segment.Replicas {

@@ -6,16 +6,13 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 const locker ident.Client = 7
 
 // withALocker starts a schedule with an owner that has served for a while, and has just confirmed a renewal.
-func withALocker(t *testing.T, offered level.Level, play func(w *world, first *Log, renewed time.Time)) {
+func withALocker(t *testing.T, play func(w *world, first *Log, renewed time.Time)) {
 	small.run(t, func(w *world) {
-		w.change(func(c *config.Config) { c.Offered = offered })
 		first := w.takeover("o0", replicas)
 		w.report(first)
 		time.Sleep(5 * time.Second)
@@ -26,7 +23,7 @@ func withALocker(t *testing.T, offered level.Level, play func(w *world, first *L
 }
 
 func TestASilenceOutlastsATakeoverAndAHandoff(t *testing.T) {
-	withALocker(t, level.Current, func(w *world, _ *Log, renewed time.Time) {
+	withALocker(t, func(w *world, _ *Log, renewed time.Time) {
 		w.kill("o0")
 		last := w.handoff(w.takeover("o1", spares), "o2", replicas)
 		if silence, truth := last.Silence(locker), time.Since(renewed); silence > truth || silence < truth-10*time.Millisecond {
@@ -36,20 +33,18 @@ func TestASilenceOutlastsATakeoverAndAHandoff(t *testing.T) {
 }
 
 func TestNoSilenceIsCountedUnlessTheReplicasMustKnowEveryRenewal(t *testing.T) {
-	for offered, restarted := range map[level.Level][]string{level.Current: replicas, level.Oldest: nil} {
-		withALocker(t, offered, func(w *world, _ *Log, _ time.Time) {
-			w.kill("o0")
-			w.restart(restarted...)
-			if silence := w.takeover("o1", spares).Silence(locker); silence != 0 {
-				t.Errorf("at level %v, with %v restarted, the silence is taken for %v", offered, restarted, silence)
-			}
-		})
-	}
+	withALocker(t, func(w *world, _ *Log, _ time.Time) {
+		w.kill("o0")
+		w.restart(replicas...)
+		if silence := w.takeover("o1", spares).Silence(locker); silence != 0 {
+			t.Errorf("with the replicas restarted, the silence is taken for %v", silence)
+		}
+	})
 }
 
 func TestAnOwnerThatIsCutOffConfirmsNoRenewal(t *testing.T) {
 	needsRule(t, RuleRenewalsInTwoZones, func() (violation error) {
-		withALocker(t, level.Current, func(w *world, first *Log, renewed time.Time) {
+		withALocker(t, func(w *world, first *Log, renewed time.Time) {
 			w.reach("o0")
 			time.Sleep(time.Second)
 			if sent := time.Now(); first.Renew(w.within(time.Second), locker) == nil {
@@ -66,7 +61,7 @@ func TestAnOwnerThatIsCutOffConfirmsNoRenewal(t *testing.T) {
 // The first takeover commits its start record at once, and dies while the old owner's lease still runs.
 func TestATakeoverWaitsOutTheLeaseThatAnEarlierOneWasWaitingOut(t *testing.T) {
 	needsRule(t, RuleWaitOutPromises, func() (violation error) {
-		withALocker(t, level.Current, func(w *world, first *Log, _ time.Time) {
+		withALocker(t, func(w *world, first *Log, _ time.Time) {
 			w.reach("o0")
 			given := first.LeaseUntil()
 			w.beginTakeover(0, "o1", spares)

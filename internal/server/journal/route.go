@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -79,7 +78,7 @@ func (f *follower) route() int {
 			return route
 		}
 	}
-	if l.tail.bytesAfter(f.sent.Pos) <= lightOffer || p.local() || !level.SeveralRoutes.Open(l.service.view.Load().Level) {
+	if l.tail.bytesAfter(f.sent.Pos) <= lightOffer || p.local() {
 		return lightRoute
 	}
 	return p.heavyRoute()

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -17,7 +16,7 @@ const skipsKept = 16
 
 // allSkips returns the positions after which the log has skipped, and the one after which it must, if it ends at last.
 func (l *Log) allSkips(last ident.Pos) []ident.Pos {
-	if !l.mustSkip || !level.ClientWitnesses.Open(l.service.view.Load().Level) {
+	if !l.mustSkip {
 		return l.skips
 	}
 	return append(slices.Clone(l.skips[max(0, len(l.skips)+1-skipsKept):]), last)

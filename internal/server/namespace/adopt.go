@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -67,9 +66,6 @@ func (t *Txn) Adopt(top ident.Ino) error {
 // Propose queues an adoption without tagging anything, and so keeps folders from moving into top. It fails with EEXIST if
 // that is in another project.
 func (t *Txn) Propose(top ident.Ino) error {
-	if err := level.Projects.Check(t.Level()); err != nil {
-		return err
-	}
 	id := ident.Project(top)
 	node, err := t.inode(fsop.AttrKey(top))
 	switch {

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -59,7 +58,7 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 	}
 	assign(&node.Atime, set.Atime)
 	assign(&node.Mtime, set.Mtime)
-	if written := set.Compared != 0 && node.DataVersion > set.Compared; !written && set.Original != 0 && set.Mtime != nil && level.Fingerprints.Open(t.Level()) {
+	if written := set.Compared != 0 && node.DataVersion > set.Compared; !written && set.Original != 0 && set.Mtime != nil {
 		node.Original = set.Original
 	}
 	if set.AtimeNow {
@@ -69,7 +68,7 @@ func (t *Txn) setAttr(req *Request) (fsop.Attr, error) {
 		node.Mtime = node.Ctime
 	}
 	if set.Mode != nil || set.Xattrs != nil { // No other change publishes a file, least of all a truncation.
-		node.closeIfAbandoned(req, access.Mode)
+		node.closeIfAbandoned(req)
 		t.fixIfReadOnly(&node)
 	}
 	if err := node.checkStoresSaved(); err != nil {

@@ -7,7 +7,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
@@ -44,8 +43,6 @@ type Request struct {
 	By *event.Actor
 	// Confined is the project of the sender's credential, or zero.
 	Confined ident.Project
-	// CallerLevel is that of the sender's release.
-	CallerLevel level.Level
 	// Maker judges that of the subject, if that is fsop.Unclosed. It may be nil.
 	Maker func(file *fsop.Attr, madeBy ident.Client) Maker
 }
@@ -101,15 +98,8 @@ func (t *Txn) Change(req *Request) (Outcome, error) {
 	}
 
 	result, plan, err := t.carryOut(req)
-	neverClosed := err == nil && req.CallerLevel == level.Oldest && result.Attr.Ino != 0 && result.Attr.Nlink == 0 && t.growth.By.Bytes > 0
-	if neverClosed { // That release tells of no close, so all of its growth must fit now, and is then free.
-		t.editCharge(result.Attr.Ino, func(n *inode) { n.Grown = min(n.Grown+n.Uncharged, n.Allocated) })
-	}
 	if isWriteBack := req.Write != nil && req.Write.IsWriteBack(); err == nil && !isWriteBack && req.Rename == nil { // refusing a write-back would lose stores
 		err = t.checkAllowance(req.Refused)
-	}
-	if neverClosed && err == nil {
-		t.editCharge(result.Attr.Ino, func(n *inode) { n.Grown, n.Uncharged = 0, n.Grown })
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		return Outcome{Answer: t.Refuse(req.Ticket, errno)}, nil
@@ -131,9 +121,6 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 		return result, nil, err
 	}
 	if err := t.checkUnsalvaged(req); err != nil {
-		return result, nil, err
-	}
-	if err := t.admitOldest(req); err != nil {
 		return result, nil, err
 	}
 	t.closer = t.closerOf(req)

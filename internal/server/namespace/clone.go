@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -78,9 +77,7 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 
 // cloneSource returns the file to be cloned, and the view that has it.
 func (t *Txn) cloneSource(req *Request, private *Mark) (source View, from inode, err error) {
-	if source = t.View; !level.Snapshots.Open(t.Level()) {
-		return source, from, syscall.EOPNOTSUPP
-	}
+	source = t.View
 	if number := req.Clone.Snapshot; number != 0 {
 		past, err := t.Snapshot(number)
 		if source = past.View; err != nil {
@@ -145,7 +142,7 @@ func (t *Txn) bearClone(req *Request, source View, from *inode, whole bool) (ino
 	if !short && req.Clone.Snapshot != 0 && err == nil {
 		short, err = t.wasBarredIn(req.Clone.Snapshot, from)
 	}
-	node.Short = short && level.ShortClones.Open(t.Level())
+	node.Short = short
 	all, xattrsErr := source.Xattrs(&from.Attr)
 	if all = req.User.Copies(&from.Attr, &node.Attr, all); len(all) > 0 {
 		node.HasXattrs = true

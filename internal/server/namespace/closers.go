@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -11,7 +10,7 @@ import (
 
 // closerOf returns the client that a file is to name after a request has made it or changed its bytes, or zero.
 func (t *Txn) closerOf(req *Request) ident.Client {
-	if promised := req.WillClose || req.Create != nil && req.Create.WillClose; promised && level.Closers.Open(t.Level()) {
+	if req.WillClose || req.Create != nil && req.Create.WillClose {
 		return req.Opener()
 	}
 	return 0

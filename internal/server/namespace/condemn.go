@@ -4,7 +4,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -18,9 +17,8 @@ import (
 // RuleCondemnedStay keeps a removal from following a folder out of its tree.
 var RuleCondemnedStay = rule.Declare("a folder cannot be renamed while a removal is emptying it")
 
-// Condemn answers treejob.Condemn. Its sender is a node, which has seen the level.
+// Condemn answers treejob.Condemn.
 func (t *Txn) Condemn(r *treejob.CondemnRequest) error {
-	t.Raise(level.GuardedJobs.Level)
 	node, err := t.inode(fsop.AttrKey(r.Folder))
 	switch {
 	case err != nil:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -25,9 +24,8 @@ func (t *Txn) DroppedVersions(yield func(Address) bool) {
 
 // NoteCovered lets a later owner find a chunk that this one may not come to.
 func (t *Txn) NoteCovered(at Address) {
-	if s := &t.Summary; level.CoveredRange.Open(t.Level()) {
-		s.CoveredFirst, s.CoveredLast = min(cmp.Or(s.CoveredFirst, at.Ino), at.Ino), max(s.CoveredLast, at.Ino)
-	}
+	s := &t.Summary
+	s.CoveredFirst, s.CoveredLast = min(cmp.Or(s.CoveredFirst, at.Ino), at.Ino), max(s.CoveredLast, at.Ino)
 }
 
 // Layered looks at a batch of the chunks from one on, and up to the end of a file. It returns those with layers, and where to

@@ -26,8 +26,6 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	node, err := t.inode(fsop.AttrKey(req.Fix.Ino))
 	switch {
 	case err != nil:
-	case !level.Immutable.Open(t.Level()):
-		err = syscall.EOPNOTSUPP
 	case add != 0 && add != fsop.WhenReadOnly && add&^fsop.FixedAttrs != fsop.FixedContents,
 		add != 0 && (node.Parent == node.Ino || node.Ino == req.Confined.Top()):
 		err = syscall.EINVAL
@@ -59,7 +57,7 @@ func (t *Txn) fix(req *Request) (fsop.Attr, error) {
 	case add == 0:
 		return node.Attr, nil
 	default:
-		node.closeIfAbandoned(req, node.Mode)
+		node.closeIfAbandoned(req)
 	}
 	if t.fixIfReadOnly(&node); node.Fixed == before && node.Outside == outside {
 		return node.Attr, nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
@@ -25,9 +24,6 @@ func markKey(number ident.Epoch) string { return key(classMark, uint64(number)) 
 
 // Mark makes the record the shard's part of a snapshot.
 func (t *Txn) Mark(number ident.Epoch, name string) error {
-	if err := level.Snapshots.Check(t.Level()); err != nil {
-		return err
-	}
 	if number <= t.Summary.Attempt && RuleMarksRise.Kept() {
 		return wire.Errorf(wire.Stale, "shard %d has passed attempt %d at a snapshot", t.shard, number)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -52,7 +51,7 @@ var RuleRememberFormerShards = rule.Declare("a purge waits for every shard on wh
 
 // noteFormerShard remembers where a file that still has a name has lost one, since a salvage can bring that back too.
 func (t *Txn) noteFormerShard(node *inode, removedIn ident.Ino) {
-	if !node.IsDir() && level.FormerShards.Open(t.Level()) && RuleRememberFormerShards.Kept() {
+	if !node.IsDir() && RuleRememberFormerShards.Kept() {
 		node.FormerShards = t.formerShards(node, removedIn)
 	}
 }

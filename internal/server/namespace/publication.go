@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -26,7 +25,7 @@ func publicationKey(note *audit.Publication) string {
 }
 
 func (t *Txn) notePublication(dir ident.Ino, step *EntryStep) {
-	if t.published == 0 || !level.PublicationNotes.Open(t.Level()) || !RuleNotePublications.Kept() {
+	if t.published == 0 || !RuleNotePublications.Kept() {
 		return
 	}
 	note := &audit.Publication{

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -39,7 +38,7 @@ func (t *Txn) Repair(r *audit.RepairRequest) error {
 // holdNames only lets a repair end. That checks for itself whether the names have stood still.
 func (t *Txn) holdNames(ino ident.Ino, at fsop.Time) error {
 	node, found, err := get[inode](t.Map, inodeKey(ino))
-	if found && err == nil && level.HeldNames.Open(t.Level()) {
+	if found && err == nil {
 		node.HeldAt = at
 		t.putRow(inodeKey(ino), &node)
 	}
@@ -86,7 +85,7 @@ func (t *Txn) repairMark(r *audit.MarkRepair) error {
 	switch {
 	case err != nil:
 		return err
-	case node.IsImmutable() || !level.OutsideNames.Open(t.Level()) || len(r.Folders) == 0 || node.OwnMark && r.Inside == 0,
+	case node.IsImmutable() || len(r.Folders) == 0 || node.OwnMark && r.Inside == 0,
 		node.Named != r.Seen || node.Fixed != r.Fixed || NamesDue(&node.Attr) != int64(len(r.Folders)):
 		return ErrRaced
 	}

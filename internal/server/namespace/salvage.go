@@ -7,7 +7,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -161,9 +160,7 @@ func (t *Txn) Undo(loss *Loss) error {
 	t.touchData(&node)
 	node.Size, node.Undone = loss.Size, node.Mtime
 	node.Thaw() // so that it can be written again; no kernel trusts a file whose bytes the bucket lacked
-	if level.SalvagePositions.Open(t.Level()) {
-		node.UndoneAt, node.UndoneFrom, node.Short = t.pos, loss.First, true
-	}
+	node.UndoneAt, node.UndoneFrom, node.Short = t.pos, loss.First, true
 	t.putInode(&node)
 	return nil
 }
@@ -171,9 +168,7 @@ func (t *Txn) Undo(loss *Loss) error {
 // Salvaged records that a salvage has made this state in an epoch, from the records up to kept.
 func (t *Txn) Salvaged(epoch ident.Epoch, kept ident.Pos) {
 	t.Summary.Salvaged, t.Summary.SalvagedAt, t.Summary.LastChange = epoch, t.pos, t.pos
-	if level.SalvagePositions.Open(t.Level()) {
-		t.draft.set(key(classLost, uint64(kept)+1, uint64(t.pos)), marker)
-	}
+	t.draft.set(key(classLost, uint64(kept)+1, uint64(t.pos)), marker)
 }
 
 // FallsShort reports whether a salvage has left a file without some of what it had at a version. A file that has been
@@ -203,9 +198,6 @@ func (v View) fallsShort(node *inode, version ident.Pos) (short bool, _ error) {
 // MarkShort takes in a client's last writes to some files, so that nobody can publish those that a salvage has left short.
 // The others no longer wait for that client's close.
 func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
-	if !level.SalvagePositions.Open(t.Level()) {
-		return nil
-	}
 	for _, file := range wrote {
 		node, found, err := get[inode](t.Map, inodeKey(file.Ino))
 		short := found && node.Type() == syscall.S_IFREG && !node.Short
@@ -306,7 +298,7 @@ func (t *Txn) EndJobs() error {
 
 // EndAllowances has the shard ask each bank before it lets a project grow. A lost record may have answered a recall.
 func (t *Txn) EndAllowances() error {
-	if t.Summary.MetersAll = level.Projects.Open(t.Level()); !t.Summary.HasAccounts {
+	if t.Summary.MetersAll = true; !t.Summary.HasAccounts {
 		return nil
 	}
 	var ids []ident.Project

@@ -69,7 +69,7 @@ type inode struct {
 	Condemned treejob.Ref
 	// Outside counts the names of a file with fsop.WhenReadOnly that are known to be in folders without that.
 	Outside uint32
-	// Uncharged is the growth that Grown leaves out, since its client tells of no close. An earlier release may drop it.
+	// Uncharged is unused, and keeps the place of a count that 0.5.0 stores.
 	Uncharged uint64
 	// Maker is the client that has made a file which was born fsop.Unclosed, or zero.
 	Maker ident.Client

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 )
@@ -66,9 +65,6 @@ func (v View) Job(id uint64) (treejob.Job, error) {
 
 // AddJob stores a job, unless the shard has it or one that it repeats. It returns the ID to follow.
 func (t *Txn) AddJob(job *treejob.Job) (uint64, error) {
-	if err := level.Snapshots.Check(t.Level()); err != nil {
-		return 0, err
-	}
 	if _, err := t.Job(job.ID); !wire.Is(err, wire.Stale) {
 		return job.ID, err
 	}

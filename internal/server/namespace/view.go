@@ -44,8 +44,6 @@ type View struct {
 	past bool // It is set in a Snapshot.
 	// Together, if set, makes some reads so that all the metadata which they lack is loaded at once.
 	Together func(count int, read func(i int) error) error
-	// BarsACLs makes an inode with an access ACL give EACCES. It is for a reader that would go by the mode alone.
-	BarsACLs bool
 }
 
 // preload makes reads whose results are not needed yet. One by one, each could cost a request to the bucket and a fresh start.
@@ -123,9 +121,6 @@ func (v View) inode(aspect fsop.Key) (inode, error) {
 	}
 	if v.past {
 		node.Writer, node.Unsaved = 0, false
-	}
-	if v.BarsACLs && node.ACL != "" {
-		err = syscall.EACCES
 	}
 	node.unraised = node.DataVersion
 	node.Version, node.DataVersion = max(node.Version, v.SalvagedAt), max(node.DataVersion, v.SalvagedAt)

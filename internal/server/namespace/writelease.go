@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -93,7 +92,7 @@ func (t *Txn) leaseWrites(req *Request) (fsop.Result, error) {
 		if !holds {
 			node.Writer, node.Grant, node.Unmapped, node.Written = req.Ticket.Client, t.pos, asked.Unmapped, 0
 		}
-		node.Unsaved, node.Pleads = asked.Unsaved, asked.Unsaved && req.CallerLevel > level.Four && level.Pleas.Open(t.Level())
+		node.Unsaved, node.Pleads = asked.Unsaved, asked.Unsaved
 		t.putRow(inodeKey(node.Ino), &node)
 		if RuleGrantRevokes.Kept() {
 			t.outdate(fsop.AttrKey(node.Ino))
@@ -111,7 +110,7 @@ func (t *Txn) CloseWrites(lease fsop.WriteLease) error { return t.closeWrites(le
 func (t *Txn) closeWrites(lease fsop.WriteLease, broken bool) error {
 	node, open, err := t.leased(lease)
 	if open {
-		if node.Pleads = false; broken && node.Unsaved && node.Broken == 0 && level.Pleas.Open(t.Level()) {
+		if node.Pleads = false; broken && node.Unsaved && node.Broken == 0 {
 			node.Broken = node.Grant
 		}
 		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0

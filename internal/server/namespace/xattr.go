@@ -30,7 +30,7 @@ func (t *Txn) setXattr(req *Request) error {
 		if err := t.setACL(user, &node, set); err != nil || set.Name == fsop.DefaultACLName || node.Fixed&fsop.WhenReadOnly == 0 {
 			return err
 		}
-		node.closeIfAbandoned(req, node.Mode)
+		node.closeIfAbandoned(req)
 		t.fixIfReadOnly(&node)
 		t.putInode(&node)
 		return node.checkStoresSaved()

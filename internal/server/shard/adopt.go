@@ -12,7 +12,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -42,9 +41,6 @@ func (o accountant) tagNames(ctx context.Context, req *project.MetNames) (*proje
 	var doubtful, rest []project.Met
 	for all := req.Met; len(all) > 0; all = rest {
 		err := o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
-			if req.Folder != 0 { // The sender has seen that level.
-				t.Raise(level.Stakes.Level)
-			}
 			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
 			for _, met := range all {
 				if _, err := t.Attr(met.Ino); err != nil {
@@ -140,14 +136,6 @@ const mostDoubts = 8
 
 // tagOnShard tags the inodes of some entries, unless they lose those names first.
 func (o accountant) tagOnShard(folder namespace.QueuedFolder, shard ident.Shard, all []project.Met) error {
-	if !level.Stakes.Open(o.host.config.Load().Level) {
-		req := &project.TagRequest{Shard: shard, Project: folder.Project}
-		for _, met := range all {
-			req.Inos = append(req.Inos, met.Ino)
-		}
-		_, err := ask(o.ctx, o.host, project.Tag, shard, req)
-		return err
-	}
 	for doubts := 1; len(all) > 0; doubts++ {
 		doubtful, err := ask(o.ctx, o.host, project.TagNames, shard, &project.MetNames{Shard: shard, Project: folder.Project, Folder: folder.Ino, Met: all})
 		if err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -138,7 +137,7 @@ func (o accountant) recallAllowances(ctx context.Context, b *bank, id ident.Proj
 // surelyUsed returns at most the usage at the start of a recall. If the one before has not finished, that may have reached some
 // shard only later.
 func (o accountant) surelyUsed(held []project.Holding, afterFinished bool) (sum project.Usage) {
-	exact := level.ExactRecalls.Open(o.host.config.Load().Level) && RuleProveFullness.Kept()
+	exact := RuleProveFullness.Kept()
 	for _, h := range held {
 		if !exact {
 			sum = sum.Plus(h.Kept())

@@ -39,7 +39,7 @@ type slot struct {
 
 // change checks a client's change, and passes it to the owner of its subject.
 func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, payload []byte, reply func(*fsop.Reply, error)) {
-	req := &namespace.Request{Change: c, PayloadLength: len(payload), CallerLevel: wire.CallerLevel(ctx)}
+	req := &namespace.Request{Change: c, PayloadLength: len(payload)}
 	if err := validateRequest(req, from, payload); err != nil {
 		reply(nil, err)
 		return

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -36,13 +35,11 @@ type maker struct {
 	alone bool
 	// confirmed is as in commit.Pipeline.TakeTurn.
 	confirmed bool
-	// barsACLs is as in namespace.View.
-	barsACLs bool
 }
 
 func newMaker(o *owner, req *namespace.Request) *maker {
 	unrenewed := req.Write != nil && req.Write.Unrenewed
-	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket, unrenewed: unrenewed, barsACLs: req.CallerLevel == level.Oldest}
+	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket, unrenewed: unrenewed}
 }
 
 // prepareAnswer is a commit.Proposal's Answer. It renews the maker's leases, and has the replicas answer the maker
@@ -89,7 +86,7 @@ func (m *maker) renew(r *commit.Record, t *namespace.Txn) *fsop.Renewal {
 		if key.Kind != fsop.KindAttr {
 			return false
 		}
-		latest := namespace.View{Map: o.commits.Store(), SalvagedAt: o.commits.Summary().SalvagedAt, BarsACLs: m.barsACLs}
+		latest := namespace.View{Map: o.commits.Store(), SalvagedAt: o.commits.Summary().SalvagedAt}
 		if attr, err := latest.Attr(key.Ino); err != nil || attr.Size > largestRenewed {
 			return true
 		}

@@ -2,21 +2,18 @@ package shard
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
 // makerWord is the last sign that a client is still making a file which is fsop.Unclosed.
 type makerWord struct {
-	client  ident.Client // It is zero if some client of an earlier release is only known to have the file open.
+	client  ident.Client // It is zero if a client has only said that it may be the maker.
 	at      clock.Instant
 	lasts   time.Duration
 	givenUp bool
@@ -35,8 +32,7 @@ func (w makerWords) noteOpen(ino ident.Ino, client ident.Client, now clock.Insta
 	}
 }
 
-// unclosedFiles tells whether the maker of such a file is still at work. A client says so in each Keep and each write. One of an
-// earlier release does not, so all its writes count for that, and then its naming the file as open.
+// unclosedFiles tells whether the maker of such a file is still at work. A client says so in each Keep and each write.
 type unclosedFiles struct{ *owner }
 
 func (u unclosedFiles) noteKeep(req *fsop.KeepRequest) {
@@ -52,16 +48,6 @@ func (u unclosedFiles) noteKeep(req *fsop.KeepRequest) {
 	}
 }
 
-// noteOpen is for the Keep of an earlier release.
-func (u unclosedFiles) noteOpen(req *fsop.KeepRequest) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	words, now := u.liveness.makers, u.host.Clock.Now()
-	for _, ino := range req.Open {
-		words.noteOpen(ino, req.Client, now)
-	}
-}
-
 // noteChange follows a change that has left a file with some attributes.
 func (u unclosedFiles) noteChange(req *namespace.Request, file *fsop.Attr) {
 	if file.Fixed&fsop.Unclosed == 0 || req.Write == nil && req.Create == nil {
@@ -69,13 +55,8 @@ func (u unclosedFiles) noteChange(req *namespace.Request, file *fsop.Attr) {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	switch word := u.liveness.makers[file.Ino]; {
-	case req.CallerLevel > level.Four:
-		if req.Create != nil || req.Write.ByMaker {
-			u.liveness.makers[file.Ino] = makerWord{client: req.Ticket.Client, at: u.host.Clock.Now(), lasts: fsop.KeepMakingFor}
-		}
-	case word.client == 0 || word.client == req.Ticket.Client:
-		u.liveness.makers[file.Ino] = makerWord{client: req.Ticket.Client, at: u.host.Clock.Now(), lasts: fsop.KeepOpenFor}
+	if req.Create != nil || req.Write.ByMaker {
+		u.liveness.makers[file.Ino] = makerWord{client: req.Ticket.Client, at: u.host.Clock.Now(), lasts: fsop.KeepMakingFor}
 	}
 }
 
@@ -107,18 +88,11 @@ func (u unclosedFiles) hasGone(maker ident.Client, file *fsop.Attr) bool {
 		return u.termRemaining(term, word.at) <= 0 && u.history.age(now, file.Ino.Born()) >= term
 	}
 	switch {
-	case !unnamedFor(cmp.Or(word.lasts, fsop.KeepOpenFor)): // A maker that has left no word here may be of an earlier release.
+	case !unnamedFor(cmp.Or(word.lasts, fsop.KeepOpenFor)):
 		return false
 	case maker == 0, word.givenUp:
 		return true
 	}
 	idle := max(u.host.calendar.Earliest().Sub(time.Unix(0, int64(file.Mtime))), u.history.age(now, file.DataVersion)) // The time may be wrong.
 	return unnamedFor(fsop.KeepOpenFor) && (!u.host.Grantor.Silent(maker) || idle >= fsop.KeepSilentFor)
-}
-
-func serveKeep(o *owner, ctx context.Context, req *fsop.KeepRequest) (*fsop.KeepReply, error) {
-	if wire.CallerLevel(ctx) <= level.Four {
-		unclosedFiles{o}.noteOpen(req)
-	}
-	return o.keep(ctx, req)
 }

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
@@ -24,7 +23,6 @@ type members struct {
 
 	mu            sync.Mutex
 	recent, older map[ident.Ino]ident.Project
-	listing       bool // It is set once the table has nothing from before level.Stakes, when no file could leave.
 }
 
 // isIn is the node's wire.Membership.
@@ -37,8 +35,7 @@ func (m *members) isIn(ctx context.Context, id ident.Project, ino ident.Ino, lee
 }
 
 func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino, leeway wire.Leeway) (bool, error) {
-	listing := level.Stakes.Open(m.host.config.Load().Level)
-	if m.note(ino, 0, listing) == id {
+	if m.note(ino, 0) == id {
 		return true, nil
 	}
 	wire.WillWait(ctx)
@@ -52,21 +49,16 @@ func (m *members) wasIn(ctx context.Context, id ident.Project, ino ident.Ino, le
 	member, err := ask(ctx, m.host, project.Of, ino.Shard(), asked)
 	if err != nil {
 		return false, err
-	} else if member.MayLeave || member.Unlisted && listing {
+	} else if member.MayLeave || member.Unlisted {
 		return member.Project == id, nil
 	}
-	return m.note(ino, member.Project, listing) == id, nil
+	return m.note(ino, member.Project) == id, nil
 }
 
 // note returns an inode's project as far as that is known, and makes its entry a recent one.
-func (m *members) note(ino ident.Ino, told ident.Project, listing bool) ident.Project {
+func (m *members) note(ino ident.Ino, told ident.Project) ident.Project {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if listing && !m.listing {
-		m.recent, m.older, m.listing = nil, nil, true
-	} else if listing != m.listing {
-		return told
-	}
 	if known := m.recent[ino]; known != 0 && told == 0 {
 		return known
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -28,7 +27,7 @@ func (h *Host) serveNearReads() {
 
 // nearReplica returns the address at which a reader in a zone had better get so many bytes of a recipe, or "".
 func nearReplica(o *owner, recipe *namespace.Recipe, length uint32, zone ident.Zone) string {
-	if length < fsop.LeastNearRead || len(recipe.Spans) > mostExcerpts || !level.NearReads.Open(o.host.config.Load().Level) {
+	if length < fsop.LeastNearRead || len(recipe.Spans) > mostExcerpts {
 		return ""
 	}
 	oldest, newest := o.log.Committed()+1, ident.Pos(0) // If it needs no record, the present segment's replica will do.

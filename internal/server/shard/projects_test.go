@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -71,8 +72,10 @@ func (w world) du(c *fsclient.Client, top ident.Ino) project.Usage {
 	return walked
 }
 
-func TestATreeOfThePreviousLevelGainsItsTotalsWhileInUse(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 70, Shards: 6, Level: level.Oldest}, func(w world) {
+func TestATreeOfTheOldestLevelGainsItsTotalsWhileInUse(t *testing.T) {
+	raise := namespace.PlantAt(level.Oldest)
+	defer raise()
+	simulateAlone(t, simcluster.Options{Seed: 70, Shards: 6, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
 		add := func(i int) {
 			w.write(c, w.create(c, w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "frame", syscall.S_IFREG), 0, noise(1, 100+i))
@@ -81,9 +84,7 @@ func TestATreeOfThePreviousLevelGainsItsTotalsWhileInUse(t *testing.T) {
 			add(i)
 		}
 		w.must(w.Admin().Flush(w.ctx, nil))
-		if _, err := w.Admin().Projects(w.ctx); !errors.Is(err, level.ErrNotFinalized) {
-			w.Errorf("before finalizing, projects give %v", err)
-		}
+		raise()
 		w.must(w.Finalize(w.ctx))
 		for i := range 20 {
 			add(20 + i)

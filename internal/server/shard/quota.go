@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
@@ -109,9 +108,6 @@ func (o accountant) reportUsage(id ident.Project) {
 // resolveEnded resolves the project's intents whose transactions have ended, since their clients may have their answers.
 // It must not wait for the others: one of their participants may be waiting for the bank.
 func (o accountant) resolveEnded(ctx context.Context, id ident.Project) error {
-	if !level.ExactRecalls.Open(o.host.config.Load().Level) {
-		return nil
-	}
 	var calls errgroup.Group
 	o.mu.Lock()
 	intents := maps.Clone(o.transactions.intents)

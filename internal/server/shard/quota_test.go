@@ -15,13 +15,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func simulateAtBothLevels(t *testing.T, options simcluster.Options, test func(w world)) {
 	t.Parallel()
-	for _, options.Level = range []level.Level{level.Four, level.Current} {
+	for _, options.Level = range []level.Level{level.Previous, level.Current} {
 		t.Run(fmt.Sprintf("level %d", options.Level), func(t *testing.T) { simulate(t, options, test) })
 	}
 }
@@ -88,7 +89,8 @@ func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
 
 func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
 	vendorFollows := func(at level.Level) (follows bool) {
-		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4, Level: at}, func(w world) {
+		defer namespace.PlantAt(at)()
+		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4}, func(w world) {
 			c := w.client("artist")
 			library, show := w.create(c, ident.Root, "library", syscall.S_IFDIR), w.create(c, ident.Root, "show", syscall.S_IFDIR)
 			texture := w.create(c, library, "texture", syscall.S_IFREG)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
@@ -49,7 +48,7 @@ func (h *Host) serveRelisting() {
 // askForRelisting asks ever more seldom while the shard has unlisted files. The caller holds o.mu.
 func (o accountant) askForRelisting() {
 	r, summary, now := &o.accounting.relisting, o.commits.Summary(), o.host.Clock.Now()
-	if !summary.HasUnlisted() || !level.Stakes.Open(o.host.config.Load().Offered) {
+	if !summary.HasUnlisted() {
 		return
 	}
 	if r.pauses == nil || r.askedFor != summary.Doubted {
@@ -98,7 +97,7 @@ func (o accountant) relistAll(ctx context.Context, _ *wire.Empty) (*wire.Empty, 
 // relistIfSalvaged follows an adoption. A salvage may have undone an earlier one of the same folder, whose stakes other shards
 // still have. The caller holds o.mu.
 func (o accountant) relistIfSalvaged() {
-	if o.commits.Summary().SalvagedAt == 0 || o.life.hasStopped() || !level.Stakes.Open(o.host.config.Load().Offered) {
+	if o.commits.Summary().SalvagedAt == 0 || o.life.hasStopped() {
 		return
 	}
 	o.spawn(func() {
@@ -122,7 +121,6 @@ func (o accountant) relist(ctx context.Context, req *project.Relisting) (*projec
 	for files, more := req.Files, true; more; {
 		var outdated, rest []project.File
 		err := o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
-			t.Raise(level.Stakes.Level) // The sender has seen that level.
 			t.NoteListed(req.AsOf)
 			outdated, rest, err = t.Relist(files, req.Settled)
 			return err

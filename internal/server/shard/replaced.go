@@ -160,9 +160,7 @@ func (s *storedNames) learn(ctx context.Context, h *Host) {
 
 func askFallbacks(ctx context.Context, h *Host, shard ident.Shard, files []ident.Ino) ([]ident.Ino, error) {
 	needed, err := ask(ctx, h, fallbacksMethod, shard, &fallbackList{Shard: shard, Files: files})
-	if wire.Is(err, wire.Invalid) { // An owner of 0.3.0 knows no notes, and its shard has none.
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return needed.Files, nil

@@ -48,7 +48,7 @@ func (h *Host) serveClients() {
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)
 	handle(h, fsop.List, func(r *fsop.ListRequest) ident.Shard { return r.Dir.Shard() }, (*owner).list)
 	handle(h, fsop.Chunks, func(r *fsop.ChunksRequest) ident.Shard { return r.Ino.Shard() }, (*owner).chunks)
-	handle(h, fsop.Keep, func(r *fsop.KeepRequest) ident.Shard { return r.Shard }, serveKeep)
+	handle(h, fsop.Keep, func(r *fsop.KeepRequest) ident.Shard { return r.Shard }, (*owner).keep)
 	handle(h, fsop.TestLock, func(r *fsop.TestLockRequest) ident.Shard { return r.Ino.Shard() }, (*owner).testLock)
 	handle(h, fsop.WatchLocks, func(r *fsop.WatchLocksRequest) ident.Shard { return r.Shard }, (*owner).watchLocks)
 	handle(h, fsop.OwnLocks, inodeShard, (*owner).ownLocks)

@@ -20,7 +20,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/route"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -76,22 +76,10 @@ func TestAFileIsOnlyInAProjectInWhichItHasAName(t *testing.T) {
 	})
 }
 
-func TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized(t *testing.T) {
-	knownbug.Open(t, "Q15", "the vendor changes the file")
-	simulate(t, simcluster.Options{Seed: 94, Shards: 2, Level: level.Four}, func(w world) {
-		c := w.client("artist")
-		texture, show := w.create(c, ident.Root, "texture", syscall.S_IFREG), w.create(c, ident.Root, "show", syscall.S_IFDIR)
-		w.addName(c, texture, show, "a")
-		vendor := w.vendor(w.adopt("show").ID)
-		w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "a"}))
-		if w.mayChmod(vendor, texture) {
-			w.Error("the vendor changes the file")
-		}
-	})
-}
-
 func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
-	simulate(t, simcluster.Options{Seed: 94, Shards: 4, Level: level.Four}, func(w world) {
+	raise := namespace.PlantAt(level.Four)
+	defer raise()
+	simulateAlone(t, simcluster.Options{Seed: 94, Shards: 4, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
 		show, other := w.create(c, ident.Root, "show", syscall.S_IFDIR), w.create(c, ident.Root, "other", syscall.S_IFDIR)
 		files := map[string]ident.Ino{}
@@ -117,6 +105,7 @@ func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
 		remove(show, "early")
 		remove(show, "heirloom")
 		remove(other, "b")
+		raise()
 		w.must(w.Finalize(w.ctx))
 		name := "moving"
 		for i := range 300 {

@@ -11,7 +11,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/project/survey"
@@ -75,7 +74,7 @@ func (h *Host) shards() survey.Shards { return survey.Shards{Router: h.Router, C
 
 // Totals returns the usage of the tree and of its projects, with their paths. It returns nil unless the node owns the root.
 func (h *Host) Totals(ctx context.Context) *project.Totals {
-	if o := h.serving[ident.Root.Shard()].Load(); o != nil && !o.life.hasStopped() && level.Projects.Open(h.config.Load().Level) {
+	if o := h.serving[ident.Root.Shard()].Load(); o != nil && !o.life.hasStopped() {
 		if found := h.totals.get(ctx); found != nil {
 			return found.Totals
 		}

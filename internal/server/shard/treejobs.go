@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
@@ -94,7 +93,7 @@ func (o foreman) take(ctx context.Context, req *treejob.Request) (job treejob.Jo
 	} else if peer.Identity.SquashRoot {
 		asked.User = asked.User.Squashed()
 	}
-	if !req.Follow && req.Path == "" && req.Source.Dir != 0 && req.Snapshot == 0 && level.GuardedJobs.Open(o.host.config.Load().Level) {
+	if !req.Follow && req.Path == "" && req.Source.Dir != 0 && req.Snapshot == 0 {
 		var err error
 		asked.Lineage, err = treejob.Lineage(ctx, req.Source.Dir, func(ctx context.Context, r *treejob.ArrivalsRequest) (*treejob.ArrivalsReply, error) {
 			if int(r.Folder.Shard()) >= o.host.Router.Table().Shards() {

@@ -61,7 +61,7 @@ func (o accountant) resumeWork() {
 	if o.host.quiesced.Load() {
 		return
 	}
-	if _, counted := o.usage(); !counted && level.Projects.Open(o.host.config.Load().Level) {
+	if _, counted := o.usage(); !counted {
 		o.spawnUnlessRunning(&o.accounting.counting, "count the shard's usage", o.count)
 	}
 	if o.commits.Summary().Claims > 0 {
@@ -85,7 +85,7 @@ func (o accountant) count() error {
 		err := o.inTurn(func() error {
 			return o.commits.Update(o.ctx, func(t *namespace.Txn) error {
 				err := t.Count()
-				done = t.Summary.Counted()
+				done = t.Summary.Counted() || !level.Projects.Open(t.Level())
 				return err
 			})
 		})

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/base/level"
-	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -36,7 +34,7 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 	}()
 	arrived := p.clock.Now()
 	err := p.Inspect(ctx, func() error {
-		err := read(View{View: p.visibleTo(ctx, arrived), Waited: p.clock.Now().Sub(arrived)})
+		err := read(View{View: p.visibleTo(arrived), Waited: p.clock.Now().Sub(arrived)})
 		if early, is := errors.AsType[*EarlyError](err); is {
 			awaited = append(awaited, early.key)
 			p.pending.awaited[early.key]++
@@ -59,7 +57,7 @@ func (p *Pipeline) Glance(ctx context.Context, read func(View) error) error {
 		p.mu.RLock()
 		waited = p.clock.Now().Sub(arrived)
 	}
-	done := !p.env.Gone() && read(View{View: p.visibleTo(ctx, arrived), Waited: waited}) == nil
+	done := !p.env.Gone() && read(View{View: p.visibleTo(arrived), Waited: waited}) == nil
 	p.mu.RUnlock()
 	if !done {
 		return p.View(ctx, read)
@@ -70,11 +68,11 @@ func (p *Pipeline) Glance(ctx context.Context, read func(View) error) error {
 }
 
 // visibleTo returns the state for a read that has arrived at an instant. Reading it changes nothing. The caller holds the lock.
-func (p *Pipeline) visibleTo(ctx context.Context, arrived clock.Instant) namespace.View {
+func (p *Pipeline) visibleTo(arrived clock.Instant) namespace.View {
 	visible := &visibleMap{pipeline: p, dueBy: arrived.Add(-clock.LeaseTerm)}
 	return namespace.View{
 		Map: p.overlap.guard(visible), Holds: p.enforcedHolds(), Settled: p.pending.settled, SalvagedAt: p.summary.SalvagedAt,
-		BarsACLs: wire.CallerLevel(ctx) < level.Four, LastMark: p.summary.LastMark, Together: tier.Together,
+		LastMark: p.summary.LastMark, Together: tier.Together,
 	}
 }
 
