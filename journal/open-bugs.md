@@ -9,7 +9,7 @@ A reviewer, a model, ran the triggers on ext4, and over SMB and NFS with ext4 be
 | Kind | Bugs | What became of them |
 | --- | --- | --- |
 | A fix exists. | I35, F24, O132, and the unlisted I38, C30 and D38 | They are fixed. Two had been called impossible, since no observer could decide. I35 now asks the operator, and F24 waits. |
-| It needs an old release. | D2, D39, Q15 | They go with the old levels. |
+| It needs an old release. | D2, D39, Q15 | D2 and Q15 go with the old levels. D39 stays, since it is in data that those have stored. |
 | A local disk or the protocol does it too. | H4, H9, H11, H14, H16, H17, H20, F22, A14, M19, X9, Q13 | The docs give them as behaviour, and tests pin those that show every time. They are not fixed. |
 | Only a refusal would end it. | U1, U2, A25, X36, N40 | They stay listed, by the decisions below. |
 | It differs from a local disk, and cannot be fixed. | The other 17 entries | They stay listed and marked. NFS shares ten. |

@@ -6,7 +6,7 @@
 
 **Cause.** The removal went by inode numbers, and nothing tied a folder to the tree.
 
-**Fix.** Before it empties a folder, the job has its owner condemn it. A condemned folder cannot be renamed while that job runs. [Jobs beside renames](../jobs-beside-renames.md) has the designs. It needs level 5, so the bug is **open** until the upgrade is finalized. Level 4 has no place for the mark, and a check before each step is still a race. `trees.TestARemovalFollowsNoFolderOutOfItsTreeBeforeTheUpgrade` is marked.
+**Fix.** Before it empties a folder, the job has its owner condemn it. A condemned folder cannot be renamed while that job runs. [Jobs beside renames](../jobs-beside-renames.md) has the designs. It needs level 5, and no tree serves below that any more.
 
 **Cost.** One more round trip and one more record for each folder, and nothing for a file. Other renames ask nothing more. These are counts from the code.
 

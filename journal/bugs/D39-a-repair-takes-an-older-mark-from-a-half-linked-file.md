@@ -8,4 +8,4 @@
 
 **Cause.** Level 4 does not record that a mark is a file's own. A rename shows that, since its step tells of the old folder. A link's step does not. To leave all such marks alone would freeze other files for good.
 
-**Test.** `fsck.TestARepairLeavesTheMarkFromBeforeTheUpgradeOfAHalfLinkedFile` is marked as expected to fail.
+**Test.** `fsck.TestARepairLeavesTheMarkFromBeforeTheUpgradeOfAHalfLinkedFile` is marked as expected to fail. It plants the old mark, since raising a tree cannot add what level 4 did not record.

@@ -6,7 +6,7 @@
 
 **Cause.** The job checked only that each folder which it had listed was still in its own parent. It never saw what moved from an unlisted part to a listed one, files included, nor the removal of a folder further up.
 
-**Fix.** After its walk, the job asks each folder's owner what has arrived there, and copies what it lacks. The same answer shows whether a removal has condemned the folder. [Jobs beside renames](../jobs-beside-renames.md) has the designs. That stores nothing, so before the upgrade is finalized the job asks every node whether it has the method, and uses it if all have (`trees.TestACloneHasWhatMovedBehindItsWalkBeforeTheUpgrade`).
+**Fix.** After its walk, the job asks each folder's owner what has arrived there, and copies what it lacks. The same answer shows whether a removal has condemned the folder. [Jobs beside renames](../jobs-beside-renames.md) has the designs. That stores nothing, so before the upgrade is finalized the job asks every node whether it has the method, and uses it if all have (`trees.TestACloneHasWhatMovedBehindItsWalkAtThePreviousLevel`).
 
 **Cost.** From the code: the question replaces a look-up, so a tree at rest takes one more round trip in all. The runner keeps a hash and a number for each name, and the attributes of each folder, until the end.
 Each owner keeps up to 2,048 names for each shard in memory.

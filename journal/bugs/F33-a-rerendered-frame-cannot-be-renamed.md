@@ -1,7 +1,5 @@
 # F33: a frame that another worker has rendered again cannot be renamed on the first
 
-**Open** only for a lease from before the upgrade was finalized, or from a mount of 0.4.0.
-
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** With `--save-on-close`, a worker lost writes to a quota. Another wrote the whole file again, and the first still got EDQUOT from each rename of it.
@@ -23,7 +21,7 @@ We passed over trusting the mount's own version alone, since a write may have be
 
 The version after the mount's last change was at first only in memory, so a successor that learnt of the loss still refused. It is now in the record too.
 
-**What is left.** Before level 5 no owner notes a broken lease, and a mount of 0.4.0 leaves no version. The mount then refuses a file that was rewritten before it learnt of the loss, since the later version may be that of its own write whose reply was lost. Any other worker can rename the file.
+**What is left.** No tree serves below level 5 any more. A loss that a mount has carried through its remounts since then has no version. The mount then refuses a file that was rewritten before it learnt of the loss, since the later version may be that of its own write whose reply was lost. Any other worker can rename the file.
 
 **Tests.** `mount.TestAFileThatWasRewrittenBeforeItsWriterLearntOfALossIsRenamed` and `fsclient.TestALaterBrokenLeaseDoesNotHideALostWrite`.
-`mount.TestAFileThatWasRewrittenBeforeASuccessorLearntOfALossIsRenamed` was seen to fail without the version in the record. `TestAFileThatWasRewrittenBeforeALossWasKnownIsRenamedBeforeFinalizing` is marked as expected to fail.
+`mount.TestAFileThatWasRewrittenBeforeASuccessorLearntOfALossIsRenamed` was seen to fail without the version in the record.

@@ -11,4 +11,4 @@ A change of the mode or the ACL publishes a file, and no other change of attribu
 
 **Cost.** Each write carries one more byte.
 
-**Test.** `client.TestOnlyItsMakersCloseMakesAFileImmutable`, `mount.TestAFileIsPublishedByItsMakersCloseAlone`, `TestAnACLWithoutWritePermissionPublishesAFile` and `TestMountsOfEarlierReleasesPublishWholeFiles`.
+**Test.** `client.TestOnlyItsMakersCloseMakesAFileImmutable`, `mount.TestAFileIsPublishedByItsMakersCloseAlone`, `TestAnACLWithoutWritePermissionPublishesAFile` and `TestAnotherWriterOnAMountOfThePreviousReleasePublishesNothing`.

@@ -32,11 +32,11 @@ Nodes forget their tables of members at level 5, and keep such files out of them
 | Let each shard search for its own files | Every shard would read all the tree's entries. |
 | One search for all shards | Chosen, and the only one built. |
 
-**What stays open.** Level 4 has no place for a list, so the bug lasts until the upgrade is finalized and the search is over. So it does between a salvage and its repair.
+**What is left.** No tree serves at level 4 any more. A file that joined a project there has no list, so it stays until the search that follows the raising is over. So it does between a salvage and its repair.
 The search waits for adoptions, and a file whose names never rest waits for a later one. To hold its names would stall jobs for as long as a search takes. A file in `lost+found` stays in its project, so that it can be moved back.
 
 **Cost.** From the code: 9 bytes in the inode for each listed name, and a question to the file's owner for each request of a vendor for such a file. An adoption takes a local look-up for each file that was ever renamed, and a second call for its batch.
 A vendor's open descriptor gives ESTALE once the file has left.
 A marked shard reads its inodes once. Its files that were ever renamed or linked cost a reading of its own entries, and those with names on other shards one of all entries for each 65,536 of them. This was not timed on a large tree.
 
-**Tests.** `mount.TestAFileLeavesAProjectWithItsLastNameThere`, and those in `shard/stakes_test.go`. Of them, the four of the search were seen to fail without it, and `TestAFileLeavesAProjectBeforeTheUpgradeIsFinalized` is marked.
+**Tests.** `mount.TestAFileLeavesAProjectWithItsLastNameThere`, and those in `shard/stakes_test.go`. Of them, the four of the search were seen to fail without it.

@@ -10,4 +10,4 @@
 
 **Cost.** Several temporary files that are open at once on such mounts can together pass the quota, until they are closed.
 
-**Tests.** `namespace.TestTheOldestClientsTemporaryFileMustFitAndKeepsNoRoom`, seen to fail without the fix.
+The fix and its tests are deleted, since mounts of 0.3.0 are no longer served.

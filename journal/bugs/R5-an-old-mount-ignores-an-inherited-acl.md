@@ -10,4 +10,4 @@
 
 **Cost.** Such a mount cannot make files in those folders until it is mounted again with a later release.
 
-**Tests.** `namespace.TestTheOldestClientMakesNothingThatInheritsAnACL`, seen to fail without the fix. The tester's script was run again with the real 0.3.0.
+The fix and its tests are deleted, since mounts of 0.3.0 are no longer served.

@@ -14,7 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
-// RuleProjectsEnd keeps a vendor from following a file into the project that inherits it.
+// RuleProjectsEnd keeps a vendor from reaching a file that has outlasted its project.
 var RuleProjectsEnd = rule.Declare("a project's credential reaches nothing once the project has ended")
 
 // projectTerm is how long a node believes that a project has not ended. No file leaves one until that has passed.

@@ -118,8 +118,32 @@ func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
 	if vendorFollows(level.Four) || vendorFollows(level.Current) {
 		t.Error("the removed project's vendor reaches the file in another project")
 	}
+}
+
+func TestAVendorReachesNoFileThatHasOutlastedItsProject(t *testing.T) {
+	vendorFollows := func() (follows bool) {
+		simulateAlone(t, simcluster.Options{Seed: 83, Shards: 4}, func(w world) {
+			c := w.client("artist")
+			show := w.create(c, ident.Root, "show", syscall.S_IFDIR)
+			texture := w.create(c, show, "texture", syscall.S_IFREG)
+			vendor := w.vendor(w.adopt("show").ID)
+			defer c.Open(texture).Close()
+			if !w.mayChmod(vendor, texture) {
+				w.Error("the file is not in the project")
+			}
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: show, Name: "texture"}))
+			w.must(c.Remove(w.ctx, root, fsop.Remove{Dir: ident.Root, Name: "show", IsDir: true}))
+			time.Sleep(10 * time.Second)
+			_, _, err := vendor.Stat(w.ctx, texture)
+			follows = err == nil
+		})
+		return follows
+	}
+	if vendorFollows() {
+		t.Error("the removed project's vendor reaches the file")
+	}
 	defer shard.RuleProjectsEnd.Omit()()
-	if !vendorFollows(level.Four) {
+	if !vendorFollows() {
 		t.Error("nothing went wrong without the rule")
 	}
 }
