@@ -104,6 +104,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Storage classes](storage-classes.md). How do cold bytes get the price of cold storage?
 - [When an unlinked file goes](purging.md). How do an unlinked file's two minutes pass while its shard keeps moving?
 - [The S3 client and its stand-in](bucket-stand-in.md). What do we assume of S3, and what do the tests run against?
+- [What a command asks of a store](store-refusals.md). Which commands probe a store, and which of its answers are final?
 - [What counts as proof, before anything is destroyed](what-counts-as-proof.md). When may an error be taken to mean that data is gone?
 - [Damage, fsck and salvage](damage-and-fsck.md). How does a shard carry on past a chunk that it cannot read?
 - [Salvage](salvage.md). How does a shard return to service after it has lost two zones?
@@ -185,6 +186,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 | D | Commands that remove, clone, freeze and repair |
 | E | Membership: joins, drains, stops and the planner |
 | F | The mount and the Go client, as testers of 0.4.0 found them |
+| G | What testers of 0.5.0 found in its use of stores, clocks, names and tools |
 | H | The SMB and NFS gateways |
 | I | Import and export |
 | J | The journal and its disks |

@@ -38,8 +38,9 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			from := source.bucket
 			to.Endpoint, to.Region = cmp.Or(to.Endpoint, from.Endpoint), cmp.Or(to.Region, from.Region)
-			if to.InstanceRole = from.InstanceRole; to.Encryption == (s3bucket.Encryption{}) && !list {
-				to.Encryption = encryptionOfBackups(cmd, from.Encryption)
+			if to.InstanceRole = from.InstanceRole; to.Encryption == (s3bucket.Encryption{}) && from.Encryption != to.Encryption && !list {
+				// Backups must outlast the tree's keys, and any request would override the target's own choice.
+				fmt.Fprintln(cmd.ErrOrStderr(), "The backup is encrypted as its bucket's default says, and not with --sse-key or --sse. Give --to-sse-key or --to-sse to choose.")
 			}
 			if from.URL != "" && s3bucket.Nested(from.URL, to.URL) && from.Endpoint == to.Endpoint {
 				return fmt.Errorf("%s and %s overlap, so nothing was changed: give --to another bucket", from.URL, to.URL)
@@ -88,7 +89,7 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 	flags.StringVar(&to.Endpoint, "to-endpoint", "", "the `URL` of the target's S3 server, if it is not that of --endpoint")
 	flags.StringVar(&to.Region, "to-region", "", "the target's `region`, if it is not that of --region")
 	flags.StringVar(&to.Profile, "to-profile", "", "the `profile` in the AWS files that has the target's keys, if they are not those of --bucket")
-	flags.StringVar(&to.Encryption.Method, "to-sse", "", "the `method` by which the target is to encrypt each object, if it is not that of --sse")
+	flags.StringVar(&to.Encryption.Method, "to-sse", "", "the `method` by which the target is to encrypt each object; that of --sse is not used there")
 	flags.StringVar(&to.Encryption.Key, "to-sse-key", "", "the `ID` or ARN of the target's KMS key; that of --sse-key is not used there")
 	flags.StringVar((*string)(&to.Class), "storage-class", "", "the `class` for files' data in the target, as for a node")
 	flags.StringVar(&o.Snapshot, "snapshot", "", "the `name` of a snapshot to copy, in place of a new one")
@@ -96,15 +97,6 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 	flags.BoolVar(&o.Verify, "verify", false, "also read back what earlier backups have sent of this one, and send again what is damaged")
 	flags.BoolVar(&list, "list", false, "only print the names of the backups in the target")
 	return addTimeout(source.forAdmin(cmd), 0)
-}
-
-// encryptionOfBackups never has the tree's own key, since backups must outlast that.
-func encryptionOfBackups(cmd *cobra.Command, tree s3bucket.Encryption) s3bucket.Encryption {
-	if tree.Key == "" {
-		return tree
-	}
-	fmt.Fprintln(cmd.ErrOrStderr(), "The backup is encrypted as its bucket's default says, and not with --sse-key. Give --to-sse-key to choose a key for it.")
-	return s3bucket.Encryption{}
 }
 
 func listBackups(cmd *cobra.Command, target bucket.Bucket) error {

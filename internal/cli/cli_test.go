@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -49,7 +50,7 @@ func runScripts(t *testing.T, scripts string) {
 			if err != nil {
 				return err
 			}
-			server := httptest.NewServer(store)
+			server := httptest.NewServer(withQuirks(store))
 			env.Defer(func() {
 				_ = exec.Command("fusermount3", "-u", "-z", filepath.Join(env.WorkDir, "m")).Run() // most scripts mount nothing there
 				for _, dir := range []string{"d", "e"} {
@@ -68,6 +69,21 @@ func runScripts(t *testing.T, scripts string) {
 		Condition: func(name string) (bool, error) { return name == "root" && os.Geteuid() == 0, nil },
 		Cmds:      map[string]func(*testscript.TestScript, bool, []string){"up": scriptUp, "minio": scriptMinIO, "until": scriptUntil, "mapshared": scriptMapShared},
 	})
+}
+
+// withQuirks refuses each request for encryption under the prefix "plain", and ignores If-Match at the endpoint $S3/careless.
+func withQuirks(store http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/studio/plain/") && r.Header.Get("X-Amz-Server-Side-Encryption") != "" {
+			w.WriteHeader(http.StatusNotImplemented)
+			return
+		}
+		if path, careless := strings.CutPrefix(r.URL.Path, "/careless"); careless {
+			r.URL.Path = path
+			r.Header.Del("If-Match")
+		}
+		store.ServeHTTP(w, r)
+	}
 }
 
 // testKey finds a script's own test among its values.

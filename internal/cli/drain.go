@@ -80,6 +80,9 @@ node's volume too, write NAME@VOLUME, as the status does.`,
 				}
 				cluster.Client.Close()
 			}
+			if err := admin.Probe(cmd.Context(), store); err != nil {
+				return err
+			}
 			return runLost(cmd.Context(), cmd.OutOrStdout(), store, wire.TCP{}, ident.NodeName(args[0]))
 		},
 	}

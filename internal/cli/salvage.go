@@ -35,7 +35,7 @@ func salvageCommand() *cobra.Command {
 
 First start every node whose disk is left, and run "shoal node lost" for the others. Each shard that cannot recover is
 then made afresh from the bucket and from the journals that are left, while the other shards go on serving. If no node
-runs, every journal is given up. Nothing is deleted from the bucket.
+runs, every journal is given up. None of the tree's objects is deleted.
 
 The command gives a time before which no change is lost, and lists the files that it knows to be damaged. Without
 --accept-loss that is all that it does, except that it has running nodes put back a configuration that is missing.`,

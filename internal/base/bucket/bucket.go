@@ -20,15 +20,11 @@ type Object struct {
 	Archived bool
 }
 
-// Errors that callers tell apart. After any other error a Put or Delete may have happened, or may still happen.
+// Errors that callers tell apart, beside each Refusal. After any other error a Put or Delete may have happened, or may still happen.
 var (
 	ErrNotFound  = errors.New("no such object")
 	ErrCondition = errors.New("the object store refused the conditional write") // 412, 409, or If-Match on no object
 	ErrThrottled = errors.New("the object store asks us to slow down")
-	ErrDenied    = errors.New("the store refuses the keys: check them and the bucket's policy")
-	ErrArchived  = errors.New("the object is archived: restore it, and keep lifecycle rules from archiving this bucket's objects")
-	ErrTooLarge  = errors.New("the store, or a proxy before it, refuses a body of this size: raise its limit")
-	ErrClass     = errors.New("the store lacks the storage class: give another --storage-class, or none")
 	ErrSlow      = errors.New("time ran out while the bytes were still moving")
 	ErrShort     = errors.New("the object ends before the range does")
 	ErrChecksum  = errors.New("the body does not match the object's checksum")

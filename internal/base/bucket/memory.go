@@ -39,6 +39,7 @@ type MemoryOptions struct {
 	HeldKey         string        // a Delete keeps this object, and says so
 	BrokenKey       string        // a Get of this object fails, as with a 500
 	LockedPrefix    string        // a Put under this prefix gets ErrDenied
+	FullAbove       int64         // if set, a Put of more bytes gets ErrFull
 	RangeLatency    time.Duration // passes before a Get of a range sets out
 
 	// The chance, from 0 to 1, of each fault.
@@ -151,6 +152,9 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 		}
 		if prefix := m.options.LockedPrefix; prefix != "" && strings.HasPrefix(key, prefix) {
 			return ErrDenied
+		}
+		if room := m.options.FullAbove; room > 0 && int64(len(data)) > room {
+			return ErrFull
 		}
 		old, exists := m.objects.Get(key)
 		if only == IfAbsent && exists || only.Match() != "" && only.Match() != old.etag {

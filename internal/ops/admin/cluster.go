@@ -44,6 +44,8 @@ type Cluster struct {
 	Seeds  []string     // addresses of any nodes
 	// Bucket finds the nodes, and gives an answer when none of them does.
 	Bucket bucket.Bucket
+	// Unprobed has Bucket pass Probe before the first change that no node can be asked to make.
+	Unprobed bool
 
 	known config.Stored // the latest that any node or the bucket has shown
 	asked ident.Epoch   // that holds the last request; a node that is behind it is not believed
@@ -308,7 +310,12 @@ func (c *Cluster) ask(ctx context.Context, request *planner.Request) error {
 		if err := c.checkUnrevoked(draft); err != nil && !own() {
 			return false, err
 		}
-		return request.Apply(draft)
+		changed, err := request.Apply(draft)
+		if changed && err == nil && c.Unprobed {
+			err = Probe(ctx, c.Bucket)
+			c.Unprobed = err != nil
+		}
+		return changed, err
 	})
 	if err == nil {
 		if c.learn(stored); request.ChangesAccess() {

@@ -26,6 +26,16 @@ var ErrNotStopped = errors.New("the file system was not stopped cleanly, so the 
 
 func storeIn(b bucket.Bucket) *config.Store { return config.NewPatientStore(b, ident.NewRandom()) }
 
+// Probe tests the store of an existing tree, which may have been copied there since its format. A command calls it once, before it
+// changes the configuration. It takes a dozen round trips, and so is no part of each change.
+func Probe(ctx context.Context, b bucket.Bucket) error {
+	store := storeIn(b)
+	if _, err := store.Load(ctx); err != nil {
+		return err
+	}
+	return store.ProbeForWrites(ctx)
+}
+
 // Format makes an empty file system, with DefaultShards if shards is zero. Save the cluster's authority first.
 // It fails with config.ErrFormatted if the bucket holds any other file system than the one asked for.
 func Format(ctx context.Context, b bucket.Bucket, cluster ident.Cluster, shards int) error {

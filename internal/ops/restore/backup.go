@@ -223,7 +223,8 @@ func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoin
 		}
 		s := b.newShard(id)
 		s.checkpoint = *pinned
-		if err = b.backUp(ctx, s); err == nil || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
+		err = b.backUp(ctx, s)
+		if err == nil || wire.Is(err, wire.BucketDenied) || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
 			return s.checkpoint, err
 		}
 		failure = err.Error()

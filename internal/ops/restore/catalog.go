@@ -94,16 +94,31 @@ func (c *catalog) name() string { return c.Taken.UTC().Format("2006-01-02T150405
 
 func openVault(ctx context.Context, b bucket.Bucket) (*vault, error) {
 	v := &vault{store: config.NewPatientStore(b, ident.NewRandom())}
+	return v, v.load(ctx)
+}
+
+func (v *vault) load(ctx context.Context) error {
 	object, _, err := v.store.Get(ctx, vaultKey)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return v, errNoVault
+		return errNoVault
 	} else if err == nil {
 		err = json.Unmarshal(object, v)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading %s among the backups: %w", vaultKey, err)
+		return fmt.Errorf("reading %s among the backups: %w", vaultKey, err)
 	}
-	return v, nil
+	return nil
+}
+
+// mark stores an object unless it is there. It is each backup's first write, and so probes the store.
+func (v *vault) mark(ctx context.Context, key string, object []byte) error {
+	if err := v.store.ProbeForWrites(ctx); err != nil {
+		return fmt.Errorf("testing the target: %w", err)
+	}
+	if err := v.store.Put(ctx, key, object, bucket.IfAbsent); err != nil && !errors.Is(err, bucket.ErrCondition) {
+		return fmt.Errorf("writing to the target: %w", err)
+	}
+	return nil
 }
 
 // claimVault opens a tree's vault, and makes one of an empty prefix.
@@ -115,10 +130,10 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 			return nil, cmp.Or(err, fmt.Errorf("the target is not empty (it holds %q), %s", key, cure))
 		}
 		object, _ := json.Marshal(vault{Cluster: tree.Cluster, ID: ident.NewRandom().Uint32()}) // Plain fields cannot fail.
-		if err := v.store.Put(ctx, vaultKey, object, bucket.IfAbsent); err != nil && !errors.Is(err, bucket.ErrCondition) {
-			return nil, fmt.Errorf("writing to the target: %w", err)
+		if err := v.mark(ctx, vaultKey, object); err != nil {
+			return nil, err
 		}
-		v, err = openVault(ctx, b)
+		err = v.load(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -128,8 +143,8 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 	if _, _, err := v.store.Get(ctx, config.Key); !errors.Is(err, bucket.ErrNotFound) {
 		return nil, cmp.Or(err, errors.New("a salvage has made a file system of the target, whose nodes delete objects that backups need: give --to an empty prefix"))
 	}
-	if err := v.store.Put(ctx, barKey, []byte("This prefix holds backups.\n"), bucket.IfAbsent); err != nil && !errors.Is(err, bucket.ErrCondition) {
-		return nil, fmt.Errorf("writing to the target: %w", err)
+	if err := v.mark(ctx, barKey, []byte("This prefix holds backups.\n")); err != nil {
+		return nil, err
 	}
 	names, err := v.backups(ctx)
 	if err != nil || len(names) == 0 {
@@ -145,15 +160,11 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 
 // names returns those of the catalogs under a prefix, oldest first.
 func (v *vault) names(ctx context.Context, prefix string) (names []string, _ error) {
-	for after, more := "", true; more; {
-		page, goesOn, err := v.store.List(ctx, prefix, after)
+	for key, err := range v.store.Keys(ctx, prefix, "") {
 		if err != nil {
 			return nil, fmt.Errorf("listing the backups: %w", err)
 		}
-		for _, object := range page {
-			names, after = append(names, strings.TrimPrefix(object.Key, prefix)), object.Key
-		}
-		more = goesOn
+		names = append(names, strings.TrimPrefix(key, prefix))
 	}
 	return names, nil
 }

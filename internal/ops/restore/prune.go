@@ -107,7 +107,7 @@ func (v *vault) readAll(ctx context.Context, prefix string) ([]*catalog, error) 
 }
 
 func pruneShard(ctx context.Context, b bucket.Bucket, id ident.Shard, kept, expired []*catalog) error {
-	objects := tier.New(tier.Options{Bucket: b, Random: ident.NewRandom(), MemoryBytes: blockCacheBytes})
+	objects := tier.New(tier.Options{Bucket: b, Impatient: true, Random: ident.NewRandom(), MemoryBytes: blockCacheBytes})
 	isRun := map[chunk.Object]bool{} // It has those to delete.
 	for _, c := range expired {
 		// An earlier call may have deleted some of its runs, but only after all its packs.

@@ -46,7 +46,7 @@ func (b backup) sendPack(ctx context.Context, s *shard, needs *inventory, pack c
 		return false, nil
 	}
 	if err = b.turn.noteFaulty(ctx, key); err == nil && sent {
-		if err = source.Put(ctx, tier.New(tier.Options{Bucket: onlyAdding{impatient{b.o.Target}}, Random: b.o.Random, Log: b.o.Log})); err == nil {
+		if err = source.Put(ctx, tier.New(tier.Options{Bucket: onlyAdding{b.o.Target}, Impatient: true, Random: b.o.Random, Log: b.o.Log})); err == nil {
 			kept, err = s.to.FetchPack(ctx, s.id, pack, needs.sizes[pack], needs.entries(pack))
 		}
 	}
@@ -79,19 +79,3 @@ func (b unarchived) List(ctx context.Context, prefix, after string) (page []buck
 	}
 	return page, more, err
 }
-
-// impatient is a bucket whose refusal of a class or a size counts as a denial. A node must wait for a cure, but a command ends.
-type impatient struct{ bucket.Bucket }
-
-func (b impatient) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
-	etag, err := b.Bucket.Put(ctx, key, data, only)
-	if errors.Is(err, bucket.ErrClass) || errors.Is(err, bucket.ErrTooLarge) {
-		err = denial{err}
-	}
-	return etag, err
-}
-
-// denial passes for bucket.ErrDenied, but keeps its own words.
-type denial struct{ error }
-
-func (d denial) Unwrap() []error { return []error{d.error, bucket.ErrDenied} }

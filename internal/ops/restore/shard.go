@@ -49,8 +49,8 @@ type inventory struct {
 }
 
 func (p *Plan) newShard(id ident.Shard) *shard {
-	from := tier.Options{Bucket: p.o.Source.bucket, ReadOnly: true, Random: p.o.Random, Log: p.o.Log, MemoryBytes: blockCacheBytes}
-	to := tier.Options{Bucket: impatient{p.o.Target}, Random: p.o.Random, Log: p.o.Log, MemoryBytes: blockCacheBytes}
+	from := tier.Options{Bucket: p.o.Source.bucket, ReadOnly: true, Impatient: true, Random: p.o.Random, Log: p.o.Log, MemoryBytes: blockCacheBytes}
+	to := tier.Options{Bucket: p.o.Target, Impatient: true, Random: p.o.Random, Log: p.o.Log, MemoryBytes: blockCacheBytes}
 	return &shard{plan: p, id: id, checkpoint: p.o.Source.shards[id], from: tier.New(from), to: tier.New(to)}
 }
 

@@ -73,13 +73,12 @@ func (t *target) checkEmpty(ctx context.Context) error {
 
 // firstObject lets pass what a killed test of the bucket leaves, and the marker that some tools make for a folder.
 func firstObject(ctx context.Context, store *config.Store) (key string, _ error) {
-	page, _, err := store.List(ctx, "", "")
-	for _, object := range page {
-		if object.Key != "" && !strings.HasPrefix(object.Key, config.ProbePrefix) {
-			return object.Key, nil
+	for key, err := range store.Keys(ctx, "", "") {
+		if err != nil || key != "" && !strings.HasPrefix(key, config.ProbePrefix) {
+			return key, err
 		}
 	}
-	return "", err
+	return "", nil
 }
 
 func (t *target) readClaim(ctx context.Context) (*claim, bucket.Condition, error) {

@@ -160,7 +160,7 @@ func Examine(ctx context.Context, b bucket.Bucket, random *rand.Rand, progress f
 // Examine plans a salvage, and changes nothing.
 func (o Options) Examine(ctx context.Context) (*Plan, error) {
 	p := &Plan{
-		o: o, store: config.NewPatientStore(o.Bucket, o.Random), objects: tier.New(tier.Options{Bucket: o.Bucket, Random: o.Random}),
+		o: o, store: config.NewPatientStore(o.Bucket, o.Random), objects: tier.New(tier.Options{Bucket: o.Bucket, Impatient: true, Random: o.Random}),
 		packing: semaphore.NewWeighted(packsAtOnce),
 	}
 	stored, err := p.store.Load(ctx)
@@ -334,6 +334,9 @@ func (p *Plan) report() error {
 
 // fence returns the epoch of the salvage.
 func (p *Plan) fence(ctx context.Context) (epoch ident.Epoch, _ error) {
+	if err := p.store.ProbeForWrites(ctx); err != nil { // It comes first, so that the silence is fresh.
+		return 0, err
+	}
 	if p.o.Client == nil {
 		if err := p.confirmSilence(ctx); err != nil {
 			return 0, err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -87,6 +88,27 @@ func (s *Store) PlaceBelow(ctx context.Context) (string, error) {
 	return "", ErrCrowded
 }
 
+// Keys yields the keys under a prefix that sort after a given one. An error is the last thing that it yields.
+func (s *Store) Keys(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for last := after; ; {
+			page, more, err := s.List(ctx, prefix, last)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for _, object := range page {
+				if last = object.Key; !yield(last, nil) {
+					return
+				}
+			}
+			if !more {
+				return
+			}
+		}
+	}
+}
+
 // List returns one page of a listing. It fails with ErrUnreachable or the end of ctx.
 func (s *Store) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
 	for try := 1; ; try++ {
@@ -123,5 +145,8 @@ func (s *Store) whyAbsent(ctx context.Context) error {
 
 // Replace stores c in the place of a configuration that is missing. It fails with ErrSuperseded if one is there.
 func (s *Store) Replace(ctx context.Context, c *Config) (Stored, error) {
+	if err := s.ProbeForWrites(ctx); err != nil {
+		return Stored{}, err
+	}
 	return s.write(ctx, 0, c, bucket.IfAbsent)
 }

@@ -77,6 +77,8 @@ type Store struct {
 	// throttledTries takes the place of requestTries while the bucket throttles.
 	throttledTries int
 	throttledPuts  atomic.Uint64
+	// unprobed is set in a command's store until its bucket has passed the probe.
+	unprobed atomic.Bool
 }
 
 // NewStore returns the store of the configuration in b.
@@ -86,7 +88,9 @@ func NewStore(b bucket.Bucket, random *rand.Rand) *Store {
 
 // NewPatientStore is NewStore for a command, which has no loop that would come back to a throttled request.
 func NewPatientStore(b bucket.Bucket, random *rand.Rand) *Store {
-	return &Store{bucket: b, random: random, throttledTries: patientTries}
+	s := &Store{bucket: b, random: random, throttledTries: patientTries}
+	s.unprobed.Store(true)
+	return s
 }
 
 // Load reads the current configuration.
@@ -303,10 +307,18 @@ func (s *Store) Get(ctx context.Context, key string) ([]byte, bucket.ETag, error
 	}
 }
 
+// refusedError is an ErrUnreachable in the words of a bucket.Refusal, which say more.
+type refusedError string
+
+func (e refusedError) Error() string { return string(e) }
+func (e refusedError) Unwrap() error { return ErrUnreachable }
+
 // pause waits before another try, or gives up and names the last failure.
 func (s *Store) pause(ctx context.Context, try int, failure error) error {
 	if throttled := errors.Is(failure, bucket.ErrThrottled); throttled && try >= s.throttledTries {
 		return fmt.Errorf("%w: %w", ErrUnreachable, failure)
+	} else if bucket.IsRefusal(failure) && try >= requestTries {
+		return refusedError(failure.Error())
 	} else if !throttled && try >= requestTries {
 		return fmt.Errorf("%w (check its endpoint, name and keys): %s", ErrUnreachable, failure.Error())
 	}

@@ -168,6 +168,17 @@ func TestFormatRefusesAStoreThatBendsConditions(t *testing.T) {
 	}
 }
 
+func TestDamagedRepliesDoNotFailTheProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for seed := range uint64(100) {
+			b := bucket.NewMemory(bucket.MemoryOptions{Seed: seed, CorruptBodies: 0.2})
+			if err := config.NewStore(b, ident.SeededRandom(seed)).Probe(t.Context()); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	})
+}
+
 // raceWriters has writers append their own marks through a faulty bucket, and counts the verdicts that were wrong.
 func raceWriters(t *testing.T, seed uint64) (acknowledged, wrong int) {
 	synctest.Test(t, func(t *testing.T) {

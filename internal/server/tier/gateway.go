@@ -39,8 +39,10 @@ const (
 
 // gateway makes every request to the bucket: paced, bounded, timed out, and repeated until its context ends.
 // A store that keeps refusing the keys, or has archived the object, ends it sooner, with wire.BucketDenied.
+// So does any other refusal that persists, if the gateway is impatient.
 type gateway struct {
-	bucket bucket.Bucket
+	bucket    bucket.Bucket
+	impatient bool
 	// The lanes are apart, so that no reader queues behind a throttled flush, or behind what that has to read.
 	reads, chores, writes, deletions lane
 	random                           *rand.Rand
@@ -184,7 +186,7 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 	backoff := retry.Backoff{First: firstBackoff, Longest: longestBackoff, Random: g.random}
 	for denied, failed, throttled := 0, 0, 0; ; {
 		err := l.send(ctx, r.size, timeout, send)
-		if errors.Is(err, bucket.ErrDenied) {
+		if g.isDenial(ctx, r, err) {
 			denied++
 		} else if g.wasSlow(ctx, r, err) { // on a thin link, equal tries would all be cut short
 			timeout = min(2*timeout, longestTimeout)
@@ -250,10 +252,13 @@ func AsFallible(ctx context.Context, after time.Duration) context.Context {
 	return context.WithValue(ctx, fallibleKey{}, after)
 }
 
-// failsAlone asks for a key beside the object's, which does not exist.
+// absentSuffix makes a key beside an object's, which does not exist.
+const absentSuffix = ".none"
+
+// failsAlone asks for such a key.
 func (g *gateway) failsAlone(ctx context.Context, r request, failing time.Duration) bool {
 	after, fallible := ctx.Value(fallibleKey{}).(time.Duration)
-	return r.verb == "get" && fallible && failing >= after && errors.Is(g.probe(ctx, r.key+".none"), bucket.ErrNotFound)
+	return r.verb == "get" && fallible && failing >= after && errors.Is(g.probe(ctx, r.key+absentSuffix), bucket.ErrNotFound)
 }
 
 // probe asks for one byte of an object, once, and past the queues.

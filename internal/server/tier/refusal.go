@@ -20,6 +20,15 @@ func (t *Tier) Refuses(ctx context.Context, key string) bool {
 	return errors.Is(t.gateway.probe(ctx, key), bucket.ErrDenied)
 }
 
+// isDenial reports whether a failure counts towards giving its request up. A fallible read of an object that alone is refused is
+// left to failsAlone.
+func (g *gateway) isDenial(ctx context.Context, r request, failure error) bool {
+	if denied := errors.Is(failure, bucket.ErrDenied); denied || !g.impatient || !bucket.IsRefusal(failure) {
+		return denied
+	}
+	return r.verb != "get" || ctx.Value(fallibleKey{}) == nil || bucket.IsRefusal(g.probe(ctx, r.key+absentSuffix))
+}
+
 // refusal is the error of a request that the store keeps denying.
 func (g *gateway) refusal(ctx context.Context, r request, cause error) error {
 	if ask := g.othersMayRead.Load(); ask != nil && r.verb == "get" && errors.Is(cause, bucket.ErrDenied) && (*ask)(ctx, r.key) {

@@ -47,7 +47,7 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 	for dir := range counts {
 		byShard[dir.Shard()] = append(byShard[dir.Shard()], dir)
 	}
-	objects, draft := tier.New(tier.Options{Bucket: b, Random: random}), stopped.Draft()
+	objects, draft := tier.New(tier.Options{Bucket: b, Impatient: true, Random: random}), stopped.Draft()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsPerCore * runtime.GOMAXPROCS(0))
 	for shard, dirs := range byShard {
