@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -17,6 +20,8 @@ type unreliable struct {
 	random *rand.Rand
 	// harmed is set if the salvage has tried to delete or replace a pack or a run.
 	harmed atomic.Bool
+	// probes has the keys that the salvage has made to test the store. They are its own to replace and delete.
+	probes sync.Map
 }
 
 var errNoReply = errors.New("the reply was lost")
@@ -42,7 +47,10 @@ func (b *unreliable) List(ctx context.Context, prefix, after string) ([]bucket.O
 }
 
 func (b *unreliable) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
-	if old, _, err := b.Bucket.Get(ctx, key, bucket.Range{}); err == nil && key != config.Key && !bytes.Equal(old, data) {
+	old, _, err := b.Bucket.Get(ctx, key, bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) && strings.HasPrefix(key, config.ProbePrefix) {
+		b.probes.Store(key, true)
+	} else if err == nil && key != config.Key && !b.isOwn(key) && !bytes.Equal(old, data) {
 		b.harmed.Store(true)
 	}
 	etag, err := b.Bucket.Put(ctx, key, data, only)
@@ -53,6 +61,13 @@ func (b *unreliable) Put(ctx context.Context, key string, data []byte, only buck
 }
 
 func (b *unreliable) Delete(ctx context.Context, keys []string) error {
-	b.harmed.Store(true)
+	if slices.ContainsFunc(keys, func(key string) bool { return !b.isOwn(key) }) {
+		b.harmed.Store(true)
+	}
 	return b.Bucket.Delete(ctx, keys)
+}
+
+func (b *unreliable) isOwn(key string) bool {
+	_, own := b.probes.Load(key)
+	return own
 }
