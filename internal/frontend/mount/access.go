@@ -56,8 +56,8 @@ type accessPush struct {
 }
 
 // settleAccess returns once the kernel has had the access of attr, which is current, or a later one.
-func (fs *attributes) settleAccess(r *request, n *node, attr *fsop.Attr) error {
-	_, err := fs.pushAccess(r.Context(), n, attr, fs.reachFor(r, fs.reach))
+func (attrs *attributes) settleAccess(r *request, n *node, attr *fsop.Attr) error {
+	_, err := attrs.pushAccess(r.Context(), n, attr, attrs.reachFor(r, attrs.reach))
 	return err
 }
 
@@ -65,16 +65,16 @@ func (fs *attributes) settleAccess(r *request, n *node, attr *fsop.Attr) error {
 type reacher func(*node) (int, error)
 
 // reachFor returns nil for a request of the mount's own walk, which a push may be waiting for.
-func (fs *attributes) reachFor(r *request, reach reacher) reacher {
-	if fs.isMover(r) {
+func (attrs *attributes) reachFor(r *request, reach reacher) reacher {
+	if attrs.isMover(r) {
 		return nil
 	}
 	return reach
 }
 
 // pushAccess is settleAccess that reports false if the node cannot be reached, as when the kernel does not have it.
-func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, reach reacher) (settled bool, _ error) {
-	if err := fs.acls.refuseUnchecked(attr); err != nil {
+func (attrs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, reach reacher) (settled bool, _ error) {
+	if err := attrs.acls.refuseUnchecked(attr); err != nil {
 		return false, err
 	}
 	want := accessOf(attr)
@@ -89,7 +89,7 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 	if isSettled() || !RuleSettleAccess.Kept() {
 		return true, nil
 	}
-	fs.acls.forget(n)
+	attrs.acls.forget(n)
 	if n.confirmed = (access{}); reach == nil {
 		return false, nil
 	}
@@ -110,13 +110,13 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 		pause := backoff.Next()
 		if pause > 0 && !n.isDir && !p.wantsLock {
 			p.wantsLock = true
-			fs.background.Go(func() { fs.awaitInodeLock(n) })
+			attrs.background.Go(func() { attrs.awaitInodeLock(n) })
 		}
 		n.mu.Unlock()
 		time.Sleep(pause)
 		now := *attr
 		if n.isDir {
-			now, err = fs.withFreshAccess(ctx, now)
+			now, err = attrs.withFreshAccess(ctx, now)
 		} else if last := n.lastAttr(); last.Version > now.Version {
 			now = last
 		}
@@ -126,7 +126,7 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 		p.access, p.links, n.hadACL = accessOf(&now), now.Nlink, n.hadACL || now.ACL != ""
 		n.owners.add(now.UID)
 		n.mu.Unlock()
-		_, _ = fs.sizeOf(own, unix.AT_STATX_FORCE_SYNC)
+		_, _ = attrs.sizeOf(own, unix.AT_STATX_FORCE_SYNC)
 		var stat unix.Statx_t
 		err = unix.Statx(own, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &stat)
 		if n.mu.Lock(); err != nil {
@@ -144,15 +144,15 @@ func (fs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Attr, 
 // pushOwners gives the kernel an open file's new owners, for a revocation: it checks an fchmod against those that it has.
 // This gives way to a call that changes the size, during which the kernel takes no reply, and which may be waiting for the
 // revocation. An fchmod waits behind that call.
-func (fs *attributes) pushOwners(ctx context.Context, n *node) {
+func (attrs *attributes) pushOwners(ctx context.Context, n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	attr, pushed := n.inode.Attr, false
 	if attr.UID == n.confirmed.uid && attr.GID == n.confirmed.gid {
 		return
 	}
-	fs.background.Go(func() {
-		_, _ = fs.pushAccess(fs.ctx, n, &attr, fs.reach) // the next request about it tries again
+	attrs.background.Go(func() {
+		_, _ = attrs.pushAccess(attrs.ctx, n, &attr, attrs.reach) // the next request about it tries again
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		pushed = true
@@ -165,28 +165,28 @@ func (fs *attributes) pushOwners(ctx context.Context, n *node) {
 }
 
 // holdForPush runs while the mount's own thread has the inode's lock, and keeps that for a while if a push needs it.
-func (fs *attributes) holdForPush(n *node) {
+func (attrs *attributes) holdForPush(n *node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if p := n.accessPush; p != nil && p.wantsLock {
-		n.awaitFor(fs.ctx, accessLockHold, func() bool { return n.accessPush != p })
+		n.awaitFor(attrs.ctx, accessLockHold, func() bool { return n.accessPush != p })
 		p.wantsLock = false
 	}
 }
 
 // reach falls back on a directory's path. That walk may need a lock which the waiting caller has, so the wait is bounded.
-func (fs *attributes) reach(n *node) (int, error) {
-	own, err := fs.reachByID(n)
+func (attrs *attributes) reach(n *node) (int, error) {
+	own, err := attrs.reachByID(n)
 	if !n.isDir || !errors.Is(err, unix.EPERM) {
 		return own, err
 	}
-	path, err := fs.pathOf(n)
+	path, err := attrs.pathOf(n)
 	if err != nil {
 		return 0, err
 	}
 	byPath, abandon := openAside(func() (int, error) {
-		own, err := fs.walkTo(n, path)
-		if err == nil && fs.kernelID(own) != n.id {
+		own, err := attrs.walkTo(n, path)
+		if err == nil && attrs.kernelID(own) != n.id {
 			_ = unix.Close(own)
 			err = unix.ESTALE
 		}
@@ -204,7 +204,7 @@ func (fs *attributes) reach(n *node) (int, error) {
 }
 
 // answerPush gives back the size and the links that the kernel has now. If they change, it discards the reply.
-func (fs *attributes) answerPush(r *request, n *node) bool {
+func (attrs *attributes) answerPush(r *request, n *node) bool {
 	n.mu.Lock()
 	p, attr := n.accessPush, n.inode.Attr
 	if p == nil || p.thread != int(r.Pid) || p.own < 0 {
@@ -226,12 +226,12 @@ func (fs *attributes) answerPush(r *request, n *node) bool {
 }
 
 // refreshOwners gives the kernel a directory's new owners unasked, since it checks an fchmod against those that it has.
-func (fs *attributes) refreshOwners(n *node) {
-	attr, err := fs.withFreshAccess(fs.ctx, n.lastAttr())
+func (attrs *attributes) refreshOwners(n *node) {
+	attr, err := attrs.withFreshAccess(attrs.ctx, n.lastAttr())
 	n.mu.Lock()
 	changed := err == nil && (attr.UID != n.confirmed.uid || attr.GID != n.confirmed.gid)
 	n.mu.Unlock()
-	if changed && fs.node(n.id) == n {
-		_, _ = fs.pushAccess(fs.ctx, n, &attr, fs.reach) // the next request about it tries again
+	if changed && attrs.node(n.id) == n {
+		_, _ = attrs.pushAccess(attrs.ctx, n, &attr, attrs.reach) // the next request about it tries again
 	}
 }

@@ -34,8 +34,8 @@ const fromBacking = 1 << 63
 // has two files for each open: the descriptor's, which close releases, and the backing file, which a mapping keeps too. They share one
 // handle, so that a mapping keeps all that an open file does.
 type backedOpens struct {
-	fs   *openFiles
-	conn *backing.Conn // nil if opens get no backing files
+	layer *openFiles
+	conn  *backing.Conn // nil if opens get no backing files
 }
 
 // backed is a node's part of that. The node's lock guards it.
@@ -61,31 +61,31 @@ const (
 )
 
 func (b *backedOpens) options() (backing.Options, error) {
-	s := b.fs.state
+	s := b.layer.state
 	inbox, err := fusedev.OpenInbox(s.backingInbox)
-	return backing.Options{Mount: b.fs.conn, Device: s.backingDevice, Inbox: inbox, Ledger: s.ledger, Mapper: b, Log: b.fs.log}, err
+	return backing.Options{Mount: b.layer.conn, Device: s.backingDevice, Inbox: inbox, Ledger: s.ledger, Mapper: b, Log: b.layer.log}, err
 }
 
 // mount makes the hidden connection, if the kernel has agreed to backing files. The mount can do without.
 func (b *backedOpens) mount() {
-	if !b.fs.conn.PassesThrough() {
+	if !b.layer.conn.PassesThrough() {
 		return
 	}
 	opts, err := b.options()
 	if err == nil {
-		b.conn, err = backing.Mount(b.fs.ctx, opts)
+		b.conn, err = backing.Mount(b.layer.ctx, opts)
 	}
 	if err != nil {
-		b.fs.log.Warn("opens get no backing files, which take CAP_SYS_ADMIN outside any user namespace", "error", err)
+		b.layer.log.Warn("opens get no backing files, which take CAP_SYS_ADMIN outside any user namespace", "error", err)
 		return
 	}
-	b.fs.state.inbox.MarkBacked()
-	b.fs.log.Info("mappings are served by a hidden connection", "abort", fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(b.conn.Device())))
+	b.layer.state.inbox.MarkBacked()
+	b.layer.log.Info("mappings are served by a hidden connection", "abort", fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", unix.Minor(b.conn.Device())))
 }
 
 // resume takes the hidden connection over, if the mount has one.
 func (b *backedOpens) resume(from fusedev.Succession) error {
-	if !b.fs.state.inbox.IsBacked() {
+	if !b.layer.state.inbox.IsBacked() {
 		return nil
 	}
 	opts, err := b.options()
@@ -95,14 +95,14 @@ func (b *backedOpens) resume(from fusedev.Succession) error {
 	return err
 }
 
-// restore gives the nodes their backing files. It needs fs.mu, and comes before any other use of the nodes.
+// restore gives the nodes their backing files. It needs names.mu, and comes before any other use of the nodes.
 func (b *backedOpens) restore() {
 	if b.conn == nil {
 		return
 	}
 	b.restoreBareOpens()
 	for _, id := range b.conn.Nodes() {
-		if n := b.fs.nodes[id]; n != nil {
+		if n := b.layer.nodes[id]; n != nil {
 			n.backing = b.conn.File(id)
 		} else {
 			b.conn.Forget(id)
@@ -143,7 +143,7 @@ func (b *backedOpens) back(r *request, h *handle, out *fuse.OpenOut) (err error)
 
 // Open implements backing.Mapper. If an earlier release has answered the open, its handle is not known, and the backing file gets one of its own.
 func (b *backedOpens) Open(r *request) uint64 {
-	fs := b.fs
+	fs := b.layer
 	n, id := fs.node(r.Node()), (*uint64)(unsafe.Pointer(r.Notes())) // a successor finds the choice there
 	if *id == 0 {
 		*id = cmp.Or(n.handleOpenedBy(r.Thread()), r.Unique|fromBacking)
@@ -166,16 +166,16 @@ func (b *backedOpens) Open(r *request) uint64 {
 // Fill implements backing.Mapper. It needs no size in the kernel, so it waits only for the lease on the pages, and for unsaved writes.
 func (b *backedOpens) Fill(r *request) {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
-	h, buf := b.fs.handle(in.Fh), r.Space(in.Size)
+	h, buf := b.layer.handle(in.Fh), r.Space(in.Size)
 	if h == nil { // this is read-ahead, and a predecessor has seen the kernel forget the file
 		r.Fail(unix.EIO)
 		return
 	}
-	ctx, done := b.fs.fillContext(r)
+	ctx, done := b.layer.fillContext(r)
 	defer done()
 	var data []byte
-	err := b.fs.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
-		if data, err = readPages(ctx, b.fs, h, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
+	err := b.layer.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
+		if data, err = readPages(ctx, b.layer, h, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
 			if uint64(len(buf)) == pageSize { // a fault asks for its page alone once read-ahead has been refused
 				h.node.trimBacking()
 			}
@@ -189,7 +189,7 @@ func (b *backedOpens) Fill(r *request) {
 		}
 		r.Reply(data)
 	})
-	failIf(err, r, b.fs.log)
+	failIf(err, r, b.layer.log)
 }
 
 // trimBacking lowers the backing file's size to the file's, if that is under a lease.
@@ -239,15 +239,15 @@ func (n *node) awaitTruncated(ctx context.Context) {
 }
 
 // Release implements backing.Mapper.
-func (b *backedOpens) Release(r *request) { failIf(b.release(r, backingSide), r, b.fs.log) }
+func (b *backedOpens) Release(r *request) { failIf(b.release(r, backingSide), r, b.layer.log) }
 
 // release answers the RELEASE of either side. The later one closes the handle.
 func (b *backedOpens) release(r *request, from side) (err error) {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
-	if h := b.fs.handle(in.Fh); h != nil && !h.outlasts(from) {
+	if h := b.layer.handle(in.Fh); h != nil && !h.outlasts(from) {
 		err = h.UnlockAll(r.Context()) // while awaitCloses can still find the handle
-		err = cmp.Or(err, b.fs.immutables.released(r, h))
-		defer b.fs.closeHandle(b.fs.takeHandle(in.Fh))
+		err = cmp.Or(err, b.layer.immutables.released(r, h))
+		defer b.layer.closeHandle(b.layer.takeHandle(in.Fh))
 		h.record.Delete() // nothing is replayed after the reply
 	}
 	return acknowledge(r, err)
@@ -284,11 +284,11 @@ func (h *handle) isHeldBy(holder side) bool {
 func (b *backedOpens) awaitReleases(ctx context.Context, readsWithin time.Duration, matters func(*handle) bool) (left map[uint64]uint64, _ error) {
 	heldBy := func(holder side) func(uint64) bool {
 		return func(id uint64) bool {
-			h := b.fs.handle(id)
+			h := b.layer.handle(id)
 			return h != nil && matters(h) && h.isHeldBy(holder)
 		}
 	}
-	left, err := b.fs.conn.AwaitReleases(ctx, readsWithin, heldBy(mountSide))
+	left, err := b.layer.conn.AwaitReleases(ctx, readsWithin, heldBy(mountSide))
 	if err != nil || b.conn == nil {
 		return left, err
 	}
@@ -301,7 +301,7 @@ func (b *backedOpens) awaitReleases(ctx context.Context, readsWithin time.Durati
 
 // waiting is fusedev.Conn.Waiting for both sides.
 func (b *backedOpens) waiting(atLeast time.Duration) []fusedev.Wait {
-	waits := b.fs.conn.Waiting(atLeast)
+	waits := b.layer.conn.Waiting(atLeast)
 	if b.conn != nil {
 		waits = append(waits, b.conn.Waiting(atLeast)...)
 		slices.SortFunc(waits, func(x, y fusedev.Wait) int { return cmp.Compare(y.For, x.For) })

@@ -37,7 +37,7 @@ func (b *backedOpens) goesBare(r *request, h *handle) (bool, error) {
 	if r.Op() == fusedev.Create { // It has the folder's lock itself, so an earlier create there has ended.
 		bare := !h.reads() && n.backing == nil && n.handles == 1
 		if n.bare.end(); bare {
-			n.bare = bareOpen{r.Node(), bareOpenRecords.Add(b.fs.state.ledger, bareOpenRecord{n.id, r.Node()})}
+			n.bare = bareOpen{r.Node(), bareOpenRecords.Add(b.layer.state.ledger, bareOpenRecord{n.id, r.Node()})}
 		}
 		return bare, nil
 	}
@@ -45,9 +45,9 @@ func (b *backedOpens) goesBare(r *request, h *handle) (bool, error) {
 		return false, nil
 	}
 	awaited := n.bare
-	b.fs.background.Go(func() {
-		if dir := b.fs.node(awaited.dir); dir != nil {
-			b.fs.awaitDirLock(dir)
+	b.layer.background.Go(func() {
+		if dir := b.layer.node(awaited.dir); dir != nil {
+			b.layer.awaitDirLock(dir)
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -64,10 +64,10 @@ func (b *backedOpens) goesBare(r *request, h *handle) (bool, error) {
 	return false, nil
 }
 
-// restoreBareOpens needs fs.mu, and comes before any other use of the nodes.
+// restoreBareOpens needs names.mu, and comes before any other use of the nodes.
 func (b *backedOpens) restoreBareOpens() {
-	for record, saved := range bareOpenRecords.All(b.fs.state.ledger) {
-		if n := b.fs.nodes[saved.Node]; n != nil {
+	for record, saved := range bareOpenRecords.All(b.layer.state.ledger) {
+		if n := b.layer.nodes[saved.Node]; n != nil {
 			n.bare = bareOpen{saved.Dir, record}
 		} else {
 			record.Delete()

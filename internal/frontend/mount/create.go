@@ -12,24 +12,24 @@ import (
 )
 
 // create answers only after the commit, since the kernel tells inotify of the file as soon as it has the answer.
-func (fs *nameOps) create(r *request, dir *node) error {
+func (ops *nameOps) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
 	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode, WillClose: in.Flags&unix.O_ACCMODE != unix.O_RDONLY}.WithUmask(in.Umask)
-	repeated := fs.trailOf(r.Thread()).mayRepeat() || r.Replayed()
-	return fs.changeNames(r, func() error { return fs.createOrOpen(r, at, op, in.Flags, repeated) }, at)
+	repeated := ops.trailOf(r.Thread()).mayRepeat() || r.Replayed()
+	return ops.changeNames(r, func() error { return ops.createOrOpen(r, at, op, in.Flags, repeated) }, at)
 }
 
 // tmpfile makes a file with no name.
-func (fs *nameOps) tmpfile(r *request, dir *node) error {
+func (ops *nameOps) tmpfile(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.CreateIn](r)
-	attr, err := fs.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask))
+	attr, err := ops.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask))
 	if err != nil {
 		return err
 	}
-	n := fs.referenceUnplaced(fs.idOf(attr.Ino), &attr)
+	n := ops.referenceUnplaced(ops.idOf(attr.Ino), &attr)
 	attr.Nlink = 1 // the kernel takes one off (d_tmpfile in fs/dcache.c)
-	return fs.answerCreate(r, dir, n, in.Flags|openedByMaker, func() (fsop.Attr, error) { return attr, nil })
+	return ops.answerCreate(r, dir, n, in.Flags|openedByMaker, func() (fsop.Attr, error) { return attr, nil })
 }
 
 // setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
@@ -55,19 +55,19 @@ func (n *node) takeCreator(caller thread.ID) bool {
 }
 
 // createOrOpen answers once the file exists.
-func (fs *nameOps) createOrOpen(r *request, at place, op fsop.Create, flags uint32, repeated bool) error {
+func (ops *nameOps) createOrOpen(r *request, at place, op fsop.Create, flags uint32, repeated bool) error {
 	for {
-		attr, err := fs.newInode(r, at.dir, op)
+		attr, err := ops.newInode(r, at.dir, op)
 		if err == nil {
-			n, _ := fs.reference(r.Thread(), &attr, at)
+			n, _ := ops.reference(r.Thread(), &attr, at)
 			n.setCreator(r.Thread())
-			fs.noteRoute(r, fs.trailOf(r.Thread()), at, &fsop.Inode{Attr: attr})
-			return fs.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) { return attr, nil })
+			ops.noteRoute(r, ops.trailOf(r.Thread()), at, &fsop.Inode{Attr: attr})
+			return ops.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) { return attr, nil })
 		}
 		if !errors.Is(err, unix.EEXIST) || flags&unix.O_EXCL != 0 {
 			return err
 		}
-		if err := fs.openExisting(r, at, flags, repeated); !errors.Is(err, unix.ENOENT) {
+		if err := ops.openExisting(r, at, flags, repeated); !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}
@@ -75,8 +75,8 @@ func (fs *nameOps) createOrOpen(r *request, at place, op fsop.Create, flags uint
 
 // openExisting answers a CREATE that another mount came before. The kernel takes the file for new, so it checks no
 // permission and truncates nothing.
-func (fs *nameOps) openExisting(r *request, at place, flags uint32, repeated bool) error {
-	found, err := fs.client.Lookup(r.Context(), at.dir.ino, at.name)
+func (ops *nameOps) openExisting(r *request, at place, flags uint32, repeated bool) error {
+	found, err := ops.client.Lookup(r.Context(), at.dir.ino, at.name)
 	switch {
 	case err != nil:
 		return err
@@ -87,34 +87,34 @@ func (fs *nameOps) openExisting(r *request, at place, flags uint32, repeated boo
 	case found.Type != unix.S_IFREG:
 		return unix.ESTALE // only a fresh look-up can follow a link or open a special file
 	}
-	inode, _, err := fs.inodeOf(r.Context(), &found)
+	inode, _, err := ops.inodeOf(r.Context(), &found)
 	if err != nil {
 		return err
 	}
 	attr := inode.Attr
-	if err := fs.mayOpenExisting(r, &attr, accessFor(flags), repeated); err != nil {
+	if err := ops.mayOpenExisting(r, &attr, accessFor(flags), repeated); err != nil {
 		return err
 	}
-	if known := fs.node(fs.idOf(attr.Ino)); known != nil && known.isOpen() && !repeated {
+	if known := ops.node(ops.idOf(attr.Ino)); known != nil && known.isOpen() && !repeated {
 		return unix.ESTALE // the reply would set the size of a file that may have pages
 	}
-	n, _ := fs.reference(r.Thread(), &attr, at)
-	return fs.answerCreate(r, at.dir, n, flags&^openedByMaker|openedByOther, func() (fsop.Attr, error) {
+	n, _ := ops.reference(r.Thread(), &attr, at)
+	return ops.answerCreate(r, at.dir, n, flags&^openedByMaker|openedByOther, func() (fsop.Attr, error) {
 		if flags&unix.O_TRUNC != 0 {
 			n.changers.addAnyone()
 		}
 		if flags&unix.O_TRUNC == 0 {
 			return attr, nil
 		}
-		return fs.client.SetAttr(r.Context(), userOf(r), fsop.SetAttr{Ino: n.ino, Size: new(uint64(0)), MtimeNow: true})
+		return ops.client.SetAttr(r.Context(), userOf(r), fsop.SetAttr{Ino: n.ino, Size: new(uint64(0)), MtimeNow: true})
 	})
 }
 
 // mayOpenExisting checks the caller. One that cannot be seen, and whose groups or capabilities matter, is left to the kernel,
 // which looks the name up again after ESTALE. It does so only once.
-func (fs *nameOps) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, repeated bool) error {
+func (ops *nameOps) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, repeated bool) error {
 	may := func(user fsop.User) bool {
-		if fs.client.Facts().SquashRoot {
+		if ops.client.Facts().SquashRoot {
 			user = user.Squashed()
 		}
 		return user.May(attr, want)
@@ -137,19 +137,19 @@ func (fs *nameOps) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, rep
 }
 
 // answerCreate gives the kernel a node that has been referenced for it, with the attributes that last returns.
-func (fs *nameOps) answerCreate(r *request, dir, n *node, flags uint32, last func() (fsop.Attr, error)) error {
-	opened, err := fs.opened(r, n, flags)
+func (ops *nameOps) answerCreate(r *request, dir, n *node, flags uint32, last func() (fsop.Attr, error)) error {
+	opened, err := ops.opened(r, n, flags)
 	var attr fsop.Attr
 	if err == nil {
-		if attr, err = fs.changeFile(r, n, fileChange{bytes: flags&unix.O_TRUNC != 0, setsSize: true, under: dir}, last); err != nil {
-			fs.closeHandle(fs.takeHandle(opened.Fh))
+		if attr, err = ops.changeFile(r, n, fileChange{bytes: flags&unix.O_TRUNC != 0, setsSize: true, under: dir}, last); err != nil {
+			ops.closeHandle(ops.takeHandle(opened.Fh))
 		}
 	}
 	if err != nil {
-		fs.Forget(n.id, 1)
+		ops.Forget(n.id, 1)
 		return err
 	}
-	fs.sizes.noteOpen(r, n, flags)
-	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: fs.identity.Generation.entry(n.id, &attr), OpenOut: opened}))
+	ops.sizes.noteOpen(r, n, flags)
+	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: ops.identity.Generation.entry(n.id, &attr), OpenOut: opened}))
 	return nil
 }

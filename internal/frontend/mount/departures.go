@@ -18,26 +18,26 @@ type departure struct {
 }
 
 // beginDeparture comes before the rename of a node, which may be nil. Its result comes after the reply, or after a failure.
-func beginDeparture(fs *nameOps, r *request, n, from, to *node) (end func(made bool)) {
+func beginDeparture(ops *nameOps, r *request, n, from, to *node) (end func(made bool)) {
 	if n == nil || !n.isDir || from.ino == to.ino {
 		return func(bool) {}
 	}
 	d, renamer := &departure{from: from.ino, answered: make(chan struct{}), over: make(chan struct{})}, r.Thread()
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+	ops.mu.Lock()
+	defer ops.mu.Unlock()
 	n.leaving = d
 	hasRun := renamer.Watch()
 	hasActed := func() bool {
-		return fs.departureOf(n) != d || renamer.IsVisible() && hasRun() || kernelsParent(fs, n) == to.id
+		return ops.departureOf(n) != d || renamer.IsVisible() && hasRun() || kernelsParent(ops, n) == to.id
 	}
 	return func(made bool) {
 		close(d.answered)
 		go func() {
 			if made {
-				fs.awaitRenamer(from, hasActed)
+				ops.awaitRenamer(from, hasActed)
 			}
-			fs.mu.Lock()
-			defer fs.mu.Unlock()
+			ops.mu.Lock()
+			defer ops.mu.Unlock()
 			if close(d.over); n.leaving == d {
 				n.leaving = nil
 			}
@@ -72,20 +72,20 @@ func (ns *names) awaitRenamer(from *node, hasActed func() bool) {
 }
 
 // kernelsParent returns the folder under which the kernel has another. It takes no lock, and gives zero unless the mount is root's.
-func kernelsParent(fs *nameOps, n *node) fusedev.NodeID {
-	own, err := fs.reachByID(n)
+func kernelsParent(ops *nameOps, n *node) fusedev.NodeID {
+	own, err := ops.reachByID(n)
 	if err != nil {
 		return 0
 	}
 	defer func() { _ = unix.Close(own) }()
-	fs.ownCalls.Add(1)
-	defer fs.ownCalls.Add(-1)
+	ops.ownCalls.Add(1)
+	defer ops.ownCalls.Add(-1)
 	parent, err := unix.Openat(own, "..", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0
 	}
 	defer func() { _ = unix.Close(parent) }()
-	return fs.kernelID(parent)
+	return ops.kernelID(parent)
 }
 
 // awaitDeparture holds up a caller that has found a departing folder under its new parent, and reports whether the kernel

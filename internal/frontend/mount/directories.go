@@ -15,104 +15,104 @@ import (
 )
 
 // newInode makes an inode under a new name.
-func (fs *nameOps) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
+func (ops *nameOps) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
 	op.Dir = dir.ino
 	if op.Mode&unix.S_ISGID != 0 { // The caller's groups decide whether the bit stays.
-		return fs.client.Create(r.Context(), userOf(r), op)
+		return ops.client.Create(r.Context(), userOf(r), op)
 	}
 	err = asCaller(r, func() fsop.User { return userOf(r) }, func(user fsop.User) (err error) {
-		attr, err = fs.client.Create(r.Context(), user, op)
+		attr, err = ops.client.Create(r.Context(), user, op)
 		return err
 	}, dir)
 	return attr, err
 }
 
-func (fs *nameOps) makeEntry(r *request, dir *node, op fsop.Create) error {
-	return fs.changeNames(r, func() error {
-		attr, err := fs.newInode(r, dir, op)
+func (ops *nameOps) makeEntry(r *request, dir *node, op fsop.Create) error {
+	return ops.changeNames(r, func() error {
+		attr, err := ops.newInode(r, dir, op)
 		if err != nil {
 			return err
 		}
-		n, _ := fs.reference(r.Thread(), &attr, place{dir, op.Name})
+		n, _ := ops.reference(r.Thread(), &attr, place{dir, op.Name})
 		n.awaitsMaker.Store(attr.Fixed&fsop.Unclosed != 0)
-		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &attr))))
+		r.Reply(fusedev.Bytes(new(ops.identity.Generation.entry(n.id, &attr))))
 		return nil
 	}, place{dir, op.Name})
 }
 
-func (fs *nameOps) mknod(r *request, dir *node) error {
+func (ops *nameOps) mknod(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.MknodIn](r)
 	name, _ := fusedev.CutName(rest)
-	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev}.WithUmask(in.Umask))
+	return ops.makeEntry(r, dir, fsop.Create{Name: name, Mode: in.Mode, Rdev: in.Rdev}.WithUmask(in.Umask))
 }
 
-func (fs *nameOps) mkdir(r *request, dir *node) error {
+func (ops *nameOps) mkdir(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.MkdirIn](r)
 	name, _ := fusedev.CutName(rest)
-	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777}.WithUmask(in.Umask))
+	return ops.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFDIR | in.Mode&0o7777}.WithUmask(in.Umask))
 }
 
-func (fs *nameOps) symlink(r *request, dir *node) error {
+func (ops *nameOps) symlink(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, rest := fusedev.CutName(rest)
 	target, _ := fusedev.CutName(rest)
-	return fs.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFLNK | 0o777, Target: target})
+	return ops.makeEntry(r, dir, fsop.Create{Name: name, Mode: unix.S_IFLNK | 0o777, Target: target})
 }
 
-func (fs *nameOps) link(r *request, dir *node) error {
+func (ops *nameOps) link(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.LinkIn](r)
 	name, _ := fusedev.CutName(rest)
-	ino := fs.inoOf(fusedev.NodeID(in.Oldnodeid)) // it may be a stand-in
-	n := fs.referenceAgain(fs.idOf(ino))
+	ino := ops.inoOf(fusedev.NodeID(in.Oldnodeid)) // it may be a stand-in
+	n := ops.referenceAgain(ops.idOf(ino))
 	if n == nil {
-		return fs.refuseStandIn(r, ino)
+		return ops.refuseStandIn(r, ino)
 	}
-	defer fs.Forget(n.id, 1)
-	if err := fs.checkMeantLink(r, ino); err != nil {
+	defer ops.Forget(n.id, 1)
+	if err := ops.checkMeantLink(r, ino); err != nil {
 		return err
 	}
-	if err := fs.checkSquashedLink(r, n); err != nil {
+	if err := ops.checkSquashedLink(r, n); err != nil {
 		return err
 	}
-	if err := fs.saver.prepareForName(r.Context(), n, dir); err != nil {
+	if err := ops.saver.prepareForName(r.Context(), n, dir); err != nil {
 		return err
 	}
 	op := fsop.Link{Dir: dir.ino, Name: name, Ino: n.ino}
-	return fs.changeNames(r, func() error {
-		attr, err := fs.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) {
-			return fs.client.Link(r.Context(), userOf(r), op)
+	return ops.changeNames(r, func() error {
+		attr, err := ops.changeFile(r, n, fileChange{setsSize: true}, func() (fsop.Attr, error) {
+			return ops.client.Link(r.Context(), userOf(r), op)
 		})
 		if err != nil {
 			return err
 		}
-		fs.referenceAgain(n.id)
-		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, &attr))))
+		ops.referenceAgain(n.id)
+		r.Reply(fusedev.Bytes(new(ops.identity.Generation.entry(n.id, &attr))))
 		return nil
 	}, place{dir, name})
 }
 
-func (fs *nameOps) remove(r *request, dir *node) error {
+func (ops *nameOps) remove(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
 	op := fsop.Remove{Dir: dir.ino, Name: name, IsDir: r.Op() == fusedev.Rmdir}
-	meant, err := fs.sambaCallOf(r).meantAt(place{dir, name})
+	meant, err := ops.sambaCallOf(r).meantAt(place{dir, name})
 	if err != nil {
 		return err
 	}
 	if !op.IsDir {
-		defer fs.beginUnlink(r, place{dir, name})()
+		defer ops.beginUnlink(r, place{dir, name})()
 	}
 	var victim heldName
 	if op.IsDir {
-		victim = fs.heldAt(r.Thread(), place{dir, name})
+		victim = ops.heldAt(r.Thread(), place{dir, name})
 	}
-	err = fs.changeNames(r, func() error {
+	err = ops.changeNames(r, func() error {
 		defer dir.forgetFoundOwners()
-		return fs.sparing(r, victim, func(only ident.Ino) (err error) {
+		return ops.sparing(r, victim, func(only ident.Ino) (err error) {
 			if op.Only, err = meant.only(only); err != nil {
 				return err
 			}
-			remove := func(user fsop.User) error { return fs.client.Remove(r.Context(), user, op) }
+			remove := func(user fsop.User) error { return ops.client.Remove(r.Context(), user, op) }
 			return asCaller(r, func() fsop.User { return removerOf(r, dir) }, remove, dir)
 		})
 	}, place{dir, name})
@@ -122,15 +122,15 @@ func (fs *nameOps) remove(r *request, dir *node) error {
 // beginUnlink comes before a change that takes a name from a file, if the kernel has one there. The kernel takes a link off
 // its own count when the caller wakes, and refuses to link a file that then has none. So no reply may take it off first, and
 // the next one waits until the kernel has been seen to have a link.
-func (fs *nameOps) beginUnlink(r *request, at place) (answered func()) {
-	victim := fs.fileAt(r.Thread(), at)
+func (ops *nameOps) beginUnlink(r *request, at place) (answered func()) {
+	victim := ops.fileAt(r.Thread(), at)
 	if victim == nil {
 		return func() {}
 	}
 	victim.unlinking.Add(1)
 	return func() {
-		fs.background.Go(func() {
-			fs.awaitDirLock(at.dir)
+		ops.background.Go(func() {
+			ops.awaitDirLock(at.dir)
 			victim.mu.Lock()
 			defer victim.mu.Unlock()
 			victim.mayLackLinks = true
@@ -151,12 +151,12 @@ func parseRename(r *request) (newDir fusedev.NodeID, flags uint32, names []byte)
 	return r.Inward(in.newDir), 0, names
 }
 
-func (fs *nameOps) rename(r *request, dir *node) error {
+func (ops *nameOps) rename(r *request, dir *node) error {
 	newID, flags, rest := parseRename(r)
 	if flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return unix.EINVAL
 	}
-	newDir := fs.node(newID)
+	newDir := ops.node(newID)
 	if newDir == nil {
 		if newID == ownFolder {
 			return unix.ENAMETOOLONG
@@ -170,7 +170,7 @@ func (fs *nameOps) rename(r *request, dir *node) error {
 	op.Name, rest = fusedev.CutName(rest)
 	op.NewName, _ = fusedev.CutName(rest)
 	from, to := place{dir, op.Name}, place{newDir, op.NewName}
-	samba := fs.sambaCallOf(r)
+	samba := ops.sambaCallOf(r)
 	meant, err := samba.meantAt(from)
 	if err == nil {
 		err = samba.checkTarget(meant.ino, to)
@@ -179,51 +179,51 @@ func (fs *nameOps) rename(r *request, dir *node) error {
 		return err
 	}
 	op.Only = meant.ino
-	if err := fs.saver.prepareMove(r.Context(), from, newDir); err != nil {
+	if err := ops.saver.prepareMove(r.Context(), from, newDir); err != nil {
 		return err
 	}
 	if !op.Exchange {
-		defer fs.beginUnlink(r, to)()
-	} else if err := fs.saver.prepareMove(r.Context(), to, dir); err != nil {
+		defer ops.beginUnlink(r, to)()
+	} else if err := ops.saver.prepareMove(r.Context(), to, dir); err != nil {
 		return err
 	}
-	source, target := fs.heldAt(r.Thread(), from), fs.heldAt(r.Thread(), to)
-	expectAt(fs.client, from.slot(), source.node)
-	expectAt(fs.client, to.slot(), target.node)
-	endDeparture := beginDeparture(fs, r, source.node, dir, newDir)
+	source, target := ops.heldAt(r.Thread(), from), ops.heldAt(r.Thread(), to)
+	expectAt(ops.client, from.slot(), source.node)
+	expectAt(ops.client, to.slot(), target.node)
+	endDeparture := beginDeparture(ops, r, source.node, dir, newDir)
 	defer func() { endDeparture(err == nil) }()
 	if op.Exchange {
-		endOther := beginDeparture(fs, r, target.node, newDir, dir)
+		endOther := beginDeparture(ops, r, target.node, newDir, dir)
 		defer func() { endOther(err == nil) }()
 	}
-	err = fs.changeNames(r, func() error {
+	err = ops.changeNames(r, func() error {
 		victim := target
 		if op.Exchange || op.NoReplace {
 			victim = heldName{}
 		}
-		op.NoReplace = op.NoReplace || !op.Exchange && fs.trailOf(r.Thread()).absent.forbidReplacing(r, to)
+		op.NoReplace = op.NoReplace || !op.Exchange && ops.trailOf(r.Thread()).absent.forbidReplacing(r, to)
 		defer dir.forgetFoundOwners()
 		defer newDir.forgetFoundOwners()
-		err := fs.sparing(r, victim, func(only ident.Ino) error {
+		err := ops.sparing(r, victim, func(only ident.Ino) error {
 			op.Replaces = only
-			rename := func(user fsop.User) error { return fs.client.Rename(r.Context(), user, op) }
+			rename := func(user fsop.User) error { return ops.client.Rename(r.Context(), user, op) }
 			return asCaller(r, func() fsop.User { return removerOf(r, dir, newDir) }, rename, dir, newDir)
 		})
 		if err == nil {
-			fs.renamed(source, target, from, to, op.Exchange)
+			ops.renamed(source, target, from, to, op.Exchange)
 		}
 		return err
 	}, from, to)
 	if err == nil && meant.ino != 0 {
-		fs.reroute(meant.ino, from, to)
+		ops.reroute(meant.ino, from, to)
 	}
 	if err == nil {
-		if fs.moves.announce(r.Context(), source.node); op.Exchange {
-			fs.moves.announce(r.Context(), target.node)
+		if ops.moves.announce(r.Context(), source.node); op.Exchange {
+			ops.moves.announce(r.Context(), target.node)
 		}
 	}
-	fs.trailOf(r.Thread()).swapRenamed(dir != newDir)
-	if errors.Is(err, unix.ESTALE) && fs.isPurged(r, newDir) {
+	ops.trailOf(r.Thread()).swapRenamed(dir != newDir)
+	if errors.Is(err, unix.ESTALE) && ops.isPurged(r, newDir) {
 		return unix.ENOENT
 	}
 	return acknowledge(r, meant.outcome(err))
@@ -243,11 +243,11 @@ const (
 	afterDotDot fsop.Cookie = 2
 )
 
-func (fs *nameOps) readdir(r *request, dir *node) error {
+func (ops *nameOps) readdir(r *request, dir *node) error {
 	if handleID(r) == restartHandle {
 		return unix.EACCES
 	}
-	return replyListing(r, fs.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino }, fs.trailOf(r.Thread()).listing.begin(r, dir))
+	return replyListing(r, ops.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino }, ops.trailOf(r.Thread()).listing.begin(r, dir))
 }
 
 // replyListing answers a READDIR. shown turns an inode's number into the one that programs see. note, unless nil, is told of each entry.

@@ -51,17 +51,17 @@ func (e *expiries) take() (nodes []*node) {
 	return nodes
 }
 
-func (fs *attributes) expireAttrs() {
-	for clock.Sleep(fs.ctx, watchEvery) == nil {
-		for _, n := range fs.expiries.take() {
+func (attrs *attributes) expireAttrs() {
+	for clock.Sleep(attrs.ctx, watchEvery) == nil {
+		for _, n := range attrs.expiries.take() {
 			n.mu.Lock()
 			expiry := n.attrExpiry
 			due := expiry <= leaseClock.Now()
 			if n.expiring = false; !due {
-				fs.expiries.add(n)
+				attrs.expiries.add(n)
 			}
 			if n.mu.Unlock(); due && expiry != 0 && RuleExpireAttr.Kept() {
-				_ = fs.conn.DropAttr(n.id) // the kernel may have let it go
+				_ = attrs.conn.DropAttr(n.id) // the kernel may have let it go
 			}
 		}
 	}

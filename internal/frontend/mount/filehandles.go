@@ -15,33 +15,33 @@ var RuleStaleHandles = rule.Declare("a removed inode cannot be opened by its fil
 // looks up "." in it, and then ".." until it reaches a directory that it has (fuse_get_dentry in fs/fuse/inode.c).
 
 // lookupByHandle answers those look-ups, without timeouts.
-func (fs *nameOps) lookupByHandle(r *request, name string) error {
+func (ops *nameOps) lookupByHandle(r *request, name string) error {
 	id := r.Node()
-	if possible, err := fs.client.MayExist(r.Context(), fs.inoOf(id)); err != nil {
+	if possible, err := ops.client.MayExist(r.Context(), ops.inoOf(id)); err != nil {
 		return err
 	} else if !possible || id>>twinShift > maxTwins {
 		return unix.ESTALE
 	}
 	if name == ".." {
-		access, _, err := fs.client.Access(r.Context(), fs.inoOf(id))
+		access, _, err := ops.client.Access(r.Context(), ops.inoOf(id))
 		if err != nil {
 			return err
 		}
-		id = fs.idOf(access.Parent)
-		if known := fs.nodesOf(access.Parent); known != nil {
+		id = ops.idOf(access.Parent)
+		if known := ops.nodesOf(access.Parent); known != nil {
 			id = known[0].id
 		}
 	}
-	inode, lease, err := fs.client.Stat(r.Context(), fs.inoOf(id))
+	inode, lease, err := ops.client.Stat(r.Context(), ops.inoOf(id))
 	if err != nil {
 		return err
 	}
-	if isTwin := id != fs.idOf(inode.Ino); inode.Nlink == 0 || isTwin && (!inode.IsDir() || fs.idOf(inode.Ino) == fusedev.RootID) {
+	if isTwin := id != ops.idOf(inode.Ino); inode.Nlink == 0 || isTwin && (!inode.IsDir() || ops.idOf(inode.Ino) == fusedev.RootID) {
 		return unix.ESTALE
 	}
-	n := fs.referenceUnplaced(id, &inode.Attr)
-	fs.showInLookup(n, &inode, lease)
-	r.ReplyEntry(fs.identity.Generation.entry(n.id, &inode.Attr))
+	n := ops.referenceUnplaced(id, &inode.Attr)
+	ops.showInLookup(n, &inode, lease)
+	r.ReplyEntry(ops.identity.Generation.entry(n.id, &inode.Attr))
 	return nil
 }
 

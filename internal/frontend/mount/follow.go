@@ -147,17 +147,17 @@ func (ns *names) leasesAbove(n *node) (leases []fsclient.Lease) {
 }
 
 // dropAttrBelow follows the loss of the lease on a directory's parent.
-func (fs *attributes) dropAttrBelow(top *node) {
-	fs.mu.RLock()
+func (attrs *attributes) dropAttrBelow(top *node) {
+	attrs.mu.RLock()
 	below := slices.Collect(maps.Keys(top.below))
 	for i := 0; i < len(below); i++ {
 		if below[i] != top { // the records may hold a loop for a while
 			below = slices.AppendSeq(below, maps.Keys(below[i].below))
 		}
 	}
-	fs.mu.RUnlock()
+	attrs.mu.RUnlock()
 	for _, n := range below {
-		fs.dropAttr(n)
+		attrs.dropAttr(n)
 	}
 }
 

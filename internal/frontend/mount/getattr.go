@@ -11,59 +11,59 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-func (fs *nameOps) getattr(r *request, n *node) error {
+func (ops *nameOps) getattr(r *request, n *node) error {
 	seeks := false
-	if in, _ := fusedev.Parse[fuse.GetAttrIn](r); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && fs.sharing != sharesCached {
-		if h := fs.handle(in.Fh()); h != nil && !h.runs() {
+	if in, _ := fusedev.Parse[fuse.GetAttrIn](r); in.Flags()&fuse.FUSE_GETATTR_FH != 0 && ops.sharing != sharesCached {
+		if h := ops.handle(in.Fh()); h != nil && !h.runs() {
 			n.lockPassed(r) // a seek from the end
 			seeks = true
 		}
 	}
-	fs.confirmMove(r.Thread(), n)
+	ops.confirmMove(r.Thread(), n)
 	if n.takeCreator(r.Thread()) {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil
 	}
-	if answerCutOffUtility(fs, r, n) {
+	if answerCutOffUtility(ops, r, n) {
 		return nil
 	}
-	if attr, hot := fs.hotDir(n); hot {
+	if attr, hot := ops.hotDir(n); hot {
 		call, err := r.Thread().WaitingCall()
 		if err == nil {
-			lookAhead(fs, r, n, call)
+			lookAhead(ops, r, n, call)
 		}
 		if err == nil && call.OnlyWalks() {
-			if attr, err = fs.withFreshAccess(r.Context(), attr); err != nil {
+			if attr, err = ops.withFreshAccess(r.Context(), attr); err != nil {
 				return err
-			} else if _, err = fs.prepareToShow(r, n, &attr); err != nil {
+			} else if _, err = ops.prepareToShow(r, n, &attr); err != nil {
 				return err
 			}
 			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
 			return nil
 		}
 	}
-	inode, lease, err := fs.statFor(r, n, seeks)
+	inode, lease, err := ops.statFor(r, n, seeks)
 	if err != nil {
 		return err
 	}
-	if right, err := fs.prepareToShow(r, n, &inode.Attr); err != nil {
+	if right, err := ops.prepareToShow(r, n, &inode.Attr); err != nil {
 		return err
 	} else if !right {
 		lease = fsclient.Lease{}
 	}
-	out, above := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, fs.leasesAbove(n)
+	out, above := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, ops.leasesAbove(n)
 	if needsLink(r, &inode.Attr) {
 		out.Nlink = 1
 		r.Reply(fusedev.Bytes(&out))
 		return nil
 	}
-	if out.SetTimeout(fs.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 {
+	if out.SetTimeout(ops.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 {
 		r.Reply(fusedev.Bytes(&out))
 		return nil
 	}
 	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-		out.SetTimeout(fs.grantAttr(n, lease, above, deadline))
+		out.SetTimeout(ops.grantAttr(n, lease, above, deadline))
 		return out.Timeout() > 0
 	})
 	return nil
@@ -71,29 +71,29 @@ func (fs *nameOps) getattr(r *request, n *node) error {
 
 // prepareToShow comes before a GETATTR is answered with attributes. It judges a call of access by them, has the kernel take their
 // mode and owners, and then does what awaitParent does.
-func (fs *nameOps) prepareToShow(r *request, n *node, attr *fsop.Attr) (right bool, _ error) {
-	if err := checkAccessCall(fs.client, r, attr); err != nil {
+func (ops *nameOps) prepareToShow(r *request, n *node, attr *fsop.Attr) (right bool, _ error) {
+	if err := checkAccessCall(ops.client, r, attr); err != nil {
 		return false, err
 	}
-	if err := fs.settleAccess(r, n, attr); err != nil {
+	if err := ops.settleAccess(r, n, attr); err != nil {
 		return false, err
 	}
-	return fs.awaitParent(r, n, attr)
+	return ops.awaitParent(r, n, attr)
 }
 
 // stat returns the inode, once the kernel has its size. The kernel discards a reply if anything has happened to the
 // inode since the request, and a seek from the end then uses the size that it has. On Linux 7.3 stat shows no
 // more than that, while this mount resizes the file.
-func (fs *nameOps) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Lease, error) {
+func (ops *nameOps) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Lease, error) {
 	if err := n.awaitSaved(ctx); err != nil {
 		return fsop.Inode{}, fsclient.Lease{}, err
 	}
 	if n.isOpen() {
-		if err := fs.sizes.cover(ctx, n); err != nil {
+		if err := ops.sizes.cover(ctx, n); err != nil {
 			return fsop.Inode{}, fsclient.Lease{}, err
 		}
 	}
-	inode, lease, err := fs.client.Stat(ctx, n.ino)
+	inode, lease, err := ops.client.Stat(ctx, n.ino)
 	if err != nil {
 		return inode, lease, err
 	}
@@ -101,11 +101,11 @@ func (fs *nameOps) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Leas
 		n.noteLease(lease)
 	}
 	n.show(&inode, lease)
-	fs.pages.dropIfLate(n)
+	ops.pages.dropIfLate(n)
 	beforeSettling(inode.Size)
-	err = fs.sizes.settle(ctx, n)
-	if lease = fs.keepSize(n, &inode.Attr, lease); err == nil && mayHideStores(&inode.Attr) {
-		err = fs.countStores(ctx, n, &inode.Attr)
+	err = ops.sizes.settle(ctx, n)
+	if lease = ops.keepSize(n, &inode.Attr, lease); err == nil && mayHideStores(&inode.Attr) {
+		err = ops.countStores(ctx, n, &inode.Attr)
 	}
 	return inode, lease, err
 }
@@ -114,9 +114,9 @@ func (fs *nameOps) stat(ctx context.Context, n *node) (fsop.Inode, fsclient.Leas
 var beforeSettling = func(uint64) {}
 
 // statFor is stat for a GETATTR. It starts again if the kernel has refused a size that the caller will use.
-func (fs *nameOps) statFor(r *request, n *node, seeks bool) (fsop.Inode, fsclient.Lease, error) {
-	if walksUncached(fs.client, r, n) {
-		inode, lease, err := fs.client.StatToWalk(r.Context(), n.ino)
+func (ops *nameOps) statFor(r *request, n *node, seeks bool) (fsop.Inode, fsclient.Lease, error) {
+	if walksUncached(ops.client, r, n) {
+		inode, lease, err := ops.client.StatToWalk(r.Context(), n.ino)
 		if err == nil {
 			n.noteLease(lease)
 			n.show(&inode, lease)
@@ -125,14 +125,14 @@ func (fs *nameOps) statFor(r *request, n *node, seeks bool) (fsop.Inode, fsclien
 	}
 	for {
 		refusals := n.refusalsSoFar()
-		inode, lease, err := fs.stat(r.Context(), n)
+		inode, lease, err := ops.stat(r.Context(), n)
 		// A seek holds the inode's lock, so no truncation here can go on refusing.
 		if err != nil {
 			return inode, lease, err
 		} else if seeks && n.refusalsSoFar() != refusals {
 			continue
 		}
-		newest, err := fs.sizes.awaitGrowth(r, n)
+		newest, err := ops.sizes.awaitGrowth(r, n)
 		if newest.Version > inode.Version && newest.Size < inode.Size { // the kernel's may lie between the two
 			inode.Attr, lease = newest, fsclient.Lease{}
 		}
@@ -151,8 +151,8 @@ func walksUncached(client *fsclient.Client, r *request, n *node) bool {
 	return err == nil && call.OnlyWalks()
 }
 
-func (fs *nameOps) readlink(r *request, n *node) error {
-	target, err := fs.client.Readlink(r.Context(), n.ino)
+func (ops *nameOps) readlink(r *request, n *node) error {
+	target, err := ops.client.Readlink(r.Context(), n.ino)
 	if err == nil {
 		r.Reply([]byte(target))
 	}

@@ -29,16 +29,16 @@ type sweptFile struct {
 }
 
 // holdFiles runs for the life of the mount.
-func (fs *nameOps) holdFiles() {
-	before := fs.holdInherited()
-	for clock.Sleep(fs.ctx, findHeldEvery) == nil {
-		files, special := fs.filesInKernel()
+func (ops *nameOps) holdFiles() {
+	before := ops.holdInherited()
+	for clock.Sleep(ops.ctx, findHeldEvery) == nil {
+		files, special := ops.filesInKernel()
 		var idle []*node
 		for n, now := range files {
 			last, known := before[n]
 			unused := known && last.lookups == now.lookups
 			if now.release = last.release; now.release == nil && (special[n] || unused && last.pruned) {
-				now.release = fs.client.Hold(n.ino)
+				now.release = ops.client.Hold(n.ino)
 			}
 			if files[n] = now; unused {
 				idle = append(idle, n)
@@ -57,7 +57,7 @@ func (fs *nameOps) holdFiles() {
 				ids[i] = n.id
 			}
 			// Before Linux 6.18 this fails, and a file that is held cannot be told from one that is only cached.
-			if fs.askToForget(ids) != nil {
+			if ops.askToForget(ids) != nil {
 				break
 			}
 			for _, n := range batch {
@@ -68,32 +68,32 @@ func (fs *nameOps) holdFiles() {
 }
 
 // holdInherited holds every file that a predecessor may have held, at once: the next restart may come before a sweep has told them apart.
-func (fs *nameOps) holdInherited() map[*node]sweptFile {
-	if !fs.state.Inherited() {
+func (ops *nameOps) holdInherited() map[*node]sweptFile {
+	if !ops.state.Inherited() {
 		return nil
 	}
-	files, special := fs.filesInKernel()
-	canPrune := fs.askToForget(nil) == nil
+	files, special := ops.filesInKernel()
+	canPrune := ops.askToForget(nil) == nil
 	for n, file := range files {
 		if canPrune || special[n] {
-			file.release = fs.client.Hold(n.ino)
+			file.release = ops.client.Hold(n.ino)
 			files[n] = file
 		}
 	}
-	fs.client.KeepAdopted()
+	ops.client.KeepAdopted()
 	return files
 }
 
 // filesInKernel leaves out folders. Special files have no bytes, so they can be held for as long as they are cached.
-func (fs *nameOps) filesInKernel() (files map[*node]sweptFile, special map[*node]bool) {
+func (ops *nameOps) filesInKernel() (files map[*node]sweptFile, special map[*node]bool) {
 	files, special = map[*node]sweptFile{}, map[*node]bool{}
-	fs.mu.RLock()
-	for _, n := range fs.nodes {
+	ops.mu.RLock()
+	for _, n := range ops.nodes {
 		if !n.isDir {
 			files[n] = sweptFile{lookups: n.lookups.Load() - n.nameless}
 		}
 	}
-	fs.mu.RUnlock()
+	ops.mu.RUnlock()
 	for n := range files {
 		if attr := n.lastAttr(); attr.Fixed&fsop.FixedAttrs != 0 { // it is used without look-ups, and cannot be unlinked
 			delete(files, n)

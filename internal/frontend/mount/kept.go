@@ -42,45 +42,45 @@ func (s *State) freeKept(place int64) {
 }
 
 // keep makes a write-back outlast this process. It needs n.mu.
-func (fs *openFiles) keep(n *node, w *writeBack, data []byte) error {
-	saved := keptRecord{n.id, fs.state.keptSoFar.Add(1), w.from, uint32(len(data)), n.storer.UID, n.storer.GID}
-	if _, err := fs.state.kept.WriteAt(data, saved.place()); err != nil {
+func (files *openFiles) keep(n *node, w *writeBack, data []byte) error {
+	saved := keptRecord{n.id, files.state.keptSoFar.Add(1), w.from, uint32(len(data)), n.storer.UID, n.storer.GID}
+	if _, err := files.state.kept.WriteAt(data, saved.place()); err != nil {
 		return err
 	}
-	fs.referenceAgain(n.id)
-	w.kept = &keptWriteBack{saved, keptRecords.Add(fs.state.ledger, saved)}
+	files.referenceAgain(n.id)
+	w.kept = &keptWriteBack{saved, keptRecords.Add(files.state.ledger, saved)}
 	n.kept.Add(1)
 	return nil
 }
 
 // discardKept needs n.mu.
-func (fs *openFiles) discardKept(n *node, k *keptWriteBack) {
+func (files *openFiles) discardKept(n *node, k *keptWriteBack) {
 	k.record.Delete() // first, or a successor could send it after a later change
-	fs.state.freeKept(k.place())
+	files.state.freeKept(k.place())
 	n.kept.Add(-1)
-	fs.Forget(n.id, 1)
+	files.Forget(n.id, 1)
 }
 
 // inheritKept returns what predecessors have kept of each file, oldest first.
-func (fs *openFiles) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
+func (files *openFiles) inheritKept() map[fusedev.NodeID][]*keptWriteBack {
 	var all []*keptWriteBack
-	for record, saved := range keptRecords.All(fs.state.ledger) {
+	for record, saved := range keptRecords.All(files.state.ledger) {
 		all = append(all, &keptWriteBack{saved, record})
 	}
 	slices.SortFunc(all, func(a, b *keptWriteBack) int { return cmp.Compare(a.Serial, b.Serial) })
 	byNode := map[fusedev.NodeID][]*keptWriteBack{}
 	for _, k := range all {
-		fs.state.keptSoFar.Store(k.Serial)
+		files.state.keptSoFar.Store(k.Serial)
 		byNode[k.Node] = append(byNode[k.Node], k)
 	}
 	return byNode
 }
 
 // sendKept needs n.mu, and the write lease that the predecessor had.
-func (fs *openFiles) sendKept(n *node, k *keptWriteBack) {
+func (files *openFiles) sendKept(n *node, k *keptWriteBack) {
 	data := make([]byte, k.Length)
-	fs.state.readKept(data, k.place())
-	fs.beginWriteBack(n, data, k.Offset).kept = k
+	files.state.readKept(data, k.place())
+	files.beginWriteBack(n, data, k.Offset).kept = k
 	n.kept.Add(1)
 }
 

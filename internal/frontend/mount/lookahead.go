@@ -10,20 +10,20 @@ import (
 // lookAhead is for a walk through a folder that this mount's other threads are changing too. The kernel is about to lock the
 // folder, and then to look the call's names up. So they are leased now, while those threads can go on. These are ordinary
 // look-ups, so a wrong guess costs only its message.
-func lookAhead(fs *nameOps, r *request, dir *node, call thread.Call) {
+func lookAhead(ops *nameOps, r *request, dir *node, call thread.Call) {
 	if dir.lockedUntil.Load() < int64(leaseClock.Now()) {
 		return
 	}
-	fs.mu.RLock()
+	ops.mu.RLock()
 	cookie, isRoot := dir.cookie, dir.parent == nil
-	fs.mu.RUnlock()
-	done := fs.actFor(r)
+	ops.mu.RUnlock()
+	done := ops.actFor(r)
 	paths := r.Thread().Paths(call)
 	done()
 	for _, walked := range paths {
 		above, name := path.Split(walked)
 		if parent := path.Base(above); name != "" && name != "." && name != ".." && (parent == "." || isRoot || fsop.CookieOf(parent) == cookie) {
-			_, _ = fs.client.Lookup(r.Context(), dir.ino, name) // The kernel's own look-up meets any error again.
+			_, _ = ops.client.Lookup(r.Context(), dir.ino, name) // The kernel's own look-up meets any error again.
 		}
 	}
 }

@@ -122,20 +122,20 @@ func (ns *names) refuseIfAlive(r *request, dir ident.Ino) error {
 }
 
 // revokeNames is the part of a revocation that concerns attributes and names. It adds what may take long to waits.
-func (fs *nameOps) revokeNames(n *node, key fsop.Key, waits *sync.WaitGroup) {
+func (ops *nameOps) revokeNames(n *node, key fsop.Key, waits *sync.WaitGroup) {
 	switch key.Kind {
 	case fsop.KindAttr, fsop.KindAccess:
-		if fs.dropAttr(n); n.isDir && key.Kind == fsop.KindAccess {
-			fs.dropAttrBelow(n)
-			waits.Go(func() { fs.awaitNamesUnder(n); fs.mayHaveMoved(n) })
-			waits.Go(func() { fs.moves.expect(n) })
+		if ops.dropAttr(n); n.isDir && key.Kind == fsop.KindAccess {
+			ops.dropAttrBelow(n)
+			waits.Go(func() { ops.awaitNamesUnder(n); ops.mayHaveMoved(n) })
+			waits.Go(func() { ops.moves.expect(n) })
 		}
 	case fsop.KindSize:
 		if n.isDir {
-			waits.Go(func() { fs.revokeOwners(n) })
-			waits.Go(func() { fs.moves.catchUp(n) })
+			waits.Go(func() { ops.revokeOwners(n) })
+			waits.Go(func() { ops.moves.catchUp(n) })
 		}
 	case fsop.KindName, fsop.KindListing:
-		fs.nameMayChange(n, key)
+		ops.nameMayChange(n, key)
 	}
 }

@@ -39,7 +39,7 @@ type openFolder struct {
 }
 
 // opendir must be answered, or the kernel would cache listings, and it keeps one that arrives after its invalidation.
-func (fs *nameOps) opendir(r *request, dir *node) error {
+func (ops *nameOps) opendir(r *request, dir *node) error {
 	if isOwn(r) { // it must not wait for the cluster
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
 		return nil
@@ -47,64 +47,64 @@ func (fs *nameOps) opendir(r *request, dir *node) error {
 	if isDFAtRoot(r) { // which goes on without
 		return unix.EAGAIN
 	}
-	if err := fs.checkSquashed(r, dir, unix.R_OK); err != nil {
+	if err := ops.checkSquashed(r, dir, unix.R_OK); err != nil {
 		if in, _ := fusedev.Parse[fuse.OpenIn](r); errors.Is(err, unix.EACCES) && r.Uid == 0 && in.Flags&onlyToRestart != 0 {
 			r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: restartHandle}))
 			return nil
 		}
 		return err
 	}
-	if fs.immutables.final(new(dir.lastAttr()), fsop.FixedAttrs) { // so its owners and its ".." stay too
+	if ops.immutables.final(new(dir.lastAttr()), fsop.FixedAttrs) { // so its owners and its ".." stay too
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{OpenFlags: unchangingFolder}))
 		return nil
 	}
-	fs.mu.Lock()
+	ops.mu.Lock()
 	if dir.opens[r.Unique] == nil { // or else it is replayed
-		fs.addOpen(dir, r.Unique, folderRecords.Add(fs.state.ledger, folderRecord{r.Unique, dir.id}))
+		ops.addOpen(dir, r.Unique, folderRecords.Add(ops.state.ledger, folderRecord{r.Unique, dir.id}))
 	}
-	fs.mu.Unlock()
-	_ = fs.conn.DropAttr(dir.id) // An open folder has no timeout. The caller holds it, so the kernel has it.
-	if err := fs.coverOwners(r.Context(), dir); err != nil {
-		fs.removeOpen(dir, r.Unique)
+	ops.mu.Unlock()
+	_ = ops.conn.DropAttr(dir.id) // An open folder has no timeout. The caller holds it, so the kernel has it.
+	if err := ops.coverOwners(r.Context(), dir); err != nil {
+		ops.removeOpen(dir, r.Unique)
 		return err
 	}
 	r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: r.Unique}))
 	return nil
 }
 
-func (fs *nameOps) releasedir(r *request, dir *node) error {
+func (ops *nameOps) releasedir(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
-	fs.removeOpen(dir, in.Fh)
+	ops.removeOpen(dir, in.Fh)
 	return acknowledge(r, nil)
 }
 
-// addOpen needs fs.mu.
-func (fs *attributes) addOpen(dir *node, handle uint64, record *ledger.Record[folderRecord]) {
+// addOpen needs names.mu.
+func (attrs *attributes) addOpen(dir *node, handle uint64, record *ledger.Record[folderRecord]) {
 	if dir.opens == nil {
 		dir.opens = map[uint64]*ledger.Record[folderRecord]{}
 	}
-	dir.opens[handle], fs.openFolders[dir] = record, struct{}{}
+	dir.opens[handle], attrs.openFolders[dir] = record, struct{}{}
 	dir.hasOpens.Store(true)
 }
 
-func (fs *attributes) removeOpen(dir *node, handle uint64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+func (attrs *attributes) removeOpen(dir *node, handle uint64) {
+	attrs.mu.Lock()
+	defer attrs.mu.Unlock()
 	if record := dir.opens[handle]; record != nil {
 		record.Delete()
 	}
 	if delete(dir.opens, handle); len(dir.opens) == 0 {
 		dir.opens = nil
 		dir.hasOpens.Store(false)
-		delete(fs.openFolders, dir)
+		delete(attrs.openFolders, dir)
 	}
 }
 
-// restoreOpenFolders needs fs.mu.
-func (fs *attributes) restoreOpenFolders() {
-	for record, r := range folderRecords.All(fs.state.ledger) {
-		if dir := fs.nodes[r.Dir]; dir != nil {
-			fs.addOpen(dir, r.Handle, record)
+// restoreOpenFolders needs names.mu.
+func (attrs *attributes) restoreOpenFolders() {
+	for record, r := range folderRecords.All(attrs.state.ledger) {
+		if dir := attrs.nodes[r.Dir]; dir != nil {
+			attrs.addOpen(dir, r.Handle, record)
 		} else {
 			record.Delete()
 		}
@@ -112,12 +112,12 @@ func (fs *attributes) restoreOpenFolders() {
 }
 
 // coverOwners asks for the lease on a directory's owners if it has none, and gives them to the kernel.
-func (fs *attributes) coverOwners(ctx context.Context, dir *node) error {
+func (attrs *attributes) coverOwners(ctx context.Context, dir *node) error {
 	dir.mu.Lock()
 	leased := dir.ownersLease.Until() > leaseClock.Now()
 	dir.mu.Unlock()
 	if !leased {
-		attr, lease, err := fs.client.LeaseOwners(ctx, dir.ino)
+		attr, lease, err := attrs.client.LeaseOwners(ctx, dir.ino)
 		if err != nil {
 			return err
 		}
@@ -128,39 +128,39 @@ func (fs *attributes) coverOwners(ctx context.Context, dir *node) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, followWait) // a rename of it may hold the push up, and be waiting for this mount
 	defer cancel()
-	fs.pushOwners(brief, dir)
+	attrs.pushOwners(brief, dir)
 	return nil
 }
 
 // revokeOwners takes another lease if the directory is open. If that fails, the sweep tries again.
-func (fs *attributes) revokeOwners(dir *node) {
-	fs.mu.RLock()
+func (attrs *attributes) revokeOwners(dir *node) {
+	attrs.mu.RLock()
 	open := len(dir.opens) > 0
-	fs.mu.RUnlock()
+	attrs.mu.RUnlock()
 	if open {
-		ctx, cancel := context.WithTimeout(fs.ctx, clock.LeaseTerm)
+		ctx, cancel := context.WithTimeout(attrs.ctx, clock.LeaseTerm)
 		defer cancel()
-		_ = fs.coverOwners(ctx, dir)
+		_ = attrs.coverOwners(ctx, dir)
 	}
 }
 
 // tellTwins follows this mount's own change of a directory's attributes. That revokes no lease here, and its reply is for one node.
-func (fs *attributes) tellTwins(dir *node, attr *fsop.Attr) {
-	for _, twin := range fs.nodesOf(dir.ino) {
+func (attrs *attributes) tellTwins(dir *node, attr *fsop.Attr) {
+	for _, twin := range attrs.nodesOf(dir.ino) {
 		if twin != dir {
 			twin.mu.Lock()
 			twin.noteAttr(attr)
 			twin.mu.Unlock()
-			fs.revokeOwners(twin)
+			attrs.revokeOwners(twin)
 		}
 	}
 }
 
 // keepOwnersLeased is the sweep's.
-func (fs *attributes) keepOwnersLeased() {
-	fs.mu.RLock()
-	open := slices.Collect(maps.Keys(fs.openFolders))
-	fs.mu.RUnlock()
+func (attrs *attributes) keepOwnersLeased() {
+	attrs.mu.RLock()
+	open := slices.Collect(maps.Keys(attrs.openFolders))
+	attrs.mu.RUnlock()
 	for _, dir := range open {
 		dir.mu.Lock()
 		tenure := dir.ownersLease.Standing()
@@ -170,8 +170,8 @@ func (fs *attributes) keepOwnersLeased() {
 		if dir.mu.Unlock(); !lapsed {
 			tenure.Keep()
 		} else if begins {
-			fs.background.Go(func() {
-				err := fs.coverOwners(fs.ctx, dir)
+			attrs.background.Go(func() {
+				err := attrs.coverOwners(attrs.ctx, dir)
 				dir.mu.Lock()
 				defer dir.mu.Unlock()
 				dir.leasingOwners = errors.Is(err, unix.ESTALE) // it is gone for good

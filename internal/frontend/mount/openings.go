@@ -30,7 +30,7 @@ func (b *backedOpens) expectBacking(r *request, h *handle) error {
 			return err
 		}
 	}
-	n.addOpening(opening{saved, openingRecords.Add(b.fs.state.ledger, saved)})
+	n.addOpening(opening{saved, openingRecords.Add(b.layer.state.ledger, saved)})
 	return nil
 }
 
@@ -68,8 +68,8 @@ func (n *node) dropOpening(h *handle) {
 
 // restoreOpenings follows the restoring of the handles.
 func (b *backedOpens) restoreOpenings() {
-	for record, saved := range openingRecords.All(b.fs.state.ledger) {
-		h := b.fs.handle(saved.Handle)
+	for record, saved := range openingRecords.All(b.layer.state.ledger) {
+		h := b.layer.handle(saved.Handle)
 		if h == nil || h.isHeldBy(backingSide) {
 			record.Delete()
 			continue

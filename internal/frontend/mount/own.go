@@ -37,8 +37,8 @@ func isOwn(r *request) bool { return r.Pid != 0 && unix.Tgkill(processID, int(r.
 func pathOf(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
 
 // reopenRoot is OpenRoot with other flags than O_PATH.
-func (fs *selfCalls) reopenRoot(flags int) (int, error) {
-	root, err := fs.conn.OpenRoot()
+func (calls *selfCalls) reopenRoot(flags int) (int, error) {
+	root, err := calls.conn.OpenRoot()
 	if err != nil {
 		return 0, err
 	}
@@ -51,17 +51,17 @@ var ownTurns = make(chan struct{}, 64)
 
 // openOwn opens a file. While the kernel lacks the mount's own folder, the way there takes the root's lock, whose holder may
 // be waiting for this very call. So that wait is bounded, and a handle, which takes no lock, comes next.
-func (fs *selfCalls) openOwn(n *node, flags int) (int, error) {
+func (calls *selfCalls) openOwn(n *node, flags int) (int, error) {
 	ownTurns <- struct{}{}
 	defer func() { <-ownTurns }()
-	byName, abandon := openAside(func() (int, error) { return fs.openByName(n, flags) })
+	byName, abandon := openAside(func() (int, error) { return calls.openByName(n, flags) })
 	defer abandon()
 	select {
 	case own := <-byName:
 		return own.fd, own.err
 	case <-time.After(followWait):
 	}
-	if own, err := fs.openByHandle(n, flags); errors.Is(err, unix.ESTALE) {
+	if own, err := calls.openByHandle(n, flags); errors.Is(err, unix.ESTALE) {
 		return 0, unix.ENOENT // the kernel does not have it
 	} else if err == nil {
 		return own, nil
@@ -75,11 +75,11 @@ func (fs *selfCalls) openOwn(n *node, flags int) (int, error) {
 }
 
 // openOwnAtOnce is openOwn for a lapse, which has no time for that wait.
-func (fs *selfCalls) openOwnAtOnce(n *node, flags int) (int, error) {
+func (calls *selfCalls) openOwnAtOnce(n *node, flags int) (int, error) {
 	ownTurns <- struct{}{}
-	own, err := fs.openByHandle(n, flags)
+	own, err := calls.openByHandle(n, flags)
 	if <-ownTurns; err != nil {
-		return fs.openOwn(n, flags)
+		return calls.openOwn(n, flags)
 	}
 	return own, nil
 }
@@ -115,24 +115,24 @@ func openAside(open func() (int, error)) (result <-chan opened, abandon func()) 
 }
 
 // openByHandle fails with EPERM unless the mount is root's, and with ESTALE if the kernel lacks the node.
-func (fs *selfCalls) openByHandle(n *node, flags int) (int, error) {
-	if fs.withheld.Handles {
+func (calls *selfCalls) openByHandle(n *node, flags int) (int, error) {
+	if calls.withheld.Handles {
 		return 0, unix.EPERM
 	}
-	fs.ownCalls.Add(1)
-	defer fs.ownCalls.Add(-1)
-	root, err := fs.reopenRoot(unix.O_RDONLY | unix.O_DIRECTORY)
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
+	root, err := calls.reopenRoot(unix.O_RDONLY | unix.O_DIRECTORY)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(root) }()
-	return unix.OpenByHandleAt(root, fs.identity.Generation.fileHandle(fs.conn, n.id), flags|unix.O_CLOEXEC)
+	return unix.OpenByHandleAt(root, calls.identity.Generation.fileHandle(calls.conn, n.id), flags|unix.O_CLOEXEC)
 }
 
-func (fs *selfCalls) openByName(n *node, flags int) (int, error) {
-	fs.ownCalls.Add(1)
-	defer fs.ownCalls.Add(-1)
-	root, err := fs.conn.OpenRoot()
+func (calls *selfCalls) openByName(n *node, flags int) (int, error) {
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
+	root, err := calls.conn.OpenRoot()
 	if err != nil {
 		return 0, err
 	}
@@ -141,19 +141,19 @@ func (fs *selfCalls) openByName(n *node, flags int) (int, error) {
 }
 
 // reachByID needs no lock. For a directory it fails with EPERM unless the mount is root's.
-func (fs *selfCalls) reachByID(n *node) (int, error) {
+func (calls *selfCalls) reachByID(n *node) (int, error) {
 	if !n.isDir {
-		return fs.openOwn(n, unix.O_PATH)
+		return calls.openOwn(n, unix.O_PATH)
 	}
 	if n.id == fusedev.RootID {
-		return fs.conn.OpenRoot()
+		return calls.conn.OpenRoot()
 	}
-	return fs.openByHandle(n, unix.O_PATH|unix.O_DIRECTORY)
+	return calls.openByHandle(n, unix.O_PATH|unix.O_DIRECTORY)
 }
 
 // kernelStat returns the attributes that the kernel has of an inode.
-func (fs *selfCalls) kernelStat(n *node) (stat unix.Statx_t, _ error) {
-	own, err := fs.reachByID(n)
+func (calls *selfCalls) kernelStat(n *node) (stat unix.Statx_t, _ error) {
+	own, err := calls.reachByID(n)
 	if err != nil {
 		return stat, err
 	}
@@ -162,9 +162,9 @@ func (fs *selfCalls) kernelStat(n *node) (stat unix.Statx_t, _ error) {
 	return stat, err
 }
 
-func (fs *selfCalls) sizeOf(own, sync int) (uint64, error) {
-	fs.ownCalls.Add(1)
-	defer fs.ownCalls.Add(-1)
+func (calls *selfCalls) sizeOf(own, sync int) (uint64, error) {
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
 	var stat unix.Statx_t
 	err := unix.Statx(own, "", unix.AT_EMPTY_PATH|sync, unix.STATX_SIZE, &stat)
 	return stat.Size, err
@@ -172,20 +172,20 @@ func (fs *selfCalls) sizeOf(own, sync int) (uint64, error) {
 
 // awaitInodeLock makes a call that takes the inode's lock in the kernel, and is then refused. It reports false if the
 // kernel may have the inode, and the mount cannot reach it.
-func (fs *selfCalls) awaitInodeLock(n *node) (locked bool) {
-	shunned := fs.conn.ShunsDir.Load()
-	own, err := fs.openOwn(n, unix.O_PATH)
+func (calls *selfCalls) awaitInodeLock(n *node) (locked bool) {
+	shunned := calls.conn.ShunsDir.Load()
+	own, err := calls.openOwn(n, unix.O_PATH)
 	if err != nil {
 		return errors.Is(err, unix.ENOENT)
 	}
 	defer func() { _ = unix.Close(own) }()
-	fs.ownCalls.Add(1)
-	defer fs.ownCalls.Add(-1)
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
 	path := pathOf(own)
 	err = n.ends.queue(func() error { return unix.Removexattr(path, "system.shoal") })
-	if errors.Is(err, unix.EROFS) && !shunned && !fs.client.Facts().ReadOnly { // programs may still write through a bind mount
-		fs.conn.ShunsDir.Store(true)
-		return fs.awaitInodeLock(n)
+	if errors.Is(err, unix.EROFS) && !shunned && !calls.client.Facts().ReadOnly { // programs may still write through a bind mount
+		calls.conn.ShunsDir.Store(true)
+		return calls.awaitInodeLock(n)
 	}
 	return errors.Is(err, unix.EOPNOTSUPP)
 }
@@ -270,19 +270,19 @@ func isDot(r *request) bool {
 
 // actFor comes before each use of a caller's memory. The page faults of that then end when the caller gives up, who could
 // not be killed otherwise.
-func (fs *selfCalls) actFor(r *request) (done func()) {
+func (calls *selfCalls) actFor(r *request) (done func()) {
 	runtime.LockOSThread()
-	self := thread.ID(unix.Gettid())
-	fs.actingFor.Store(self, r.Context())
+	tid := thread.ID(unix.Gettid())
+	calls.actingFor.Store(tid, r.Context())
 	return func() {
-		fs.actingFor.Delete(self)
+		calls.actingFor.Delete(tid)
 		runtime.UnlockOSThread()
 	}
 }
 
 // fillContext returns the context of a fill, which actFor may have caused.
-func (fs *selfCalls) fillContext(r *request) (context.Context, func()) {
-	value, _ := fs.actingFor.Load(r.Thread())
+func (calls *selfCalls) fillContext(r *request) (context.Context, func()) {
+	value, _ := calls.actingFor.Load(r.Thread())
 	callers, ok := value.(context.Context)
 	if !ok {
 		return r.Context(), func() {}

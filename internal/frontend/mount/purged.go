@@ -13,13 +13,13 @@ import (
 // in it can change any more, and the mount answers for it: it is empty, and has the attributes that the kernel last got.
 
 // answerIfPurged follows a request that has failed with ESTALE.
-func (fs *nameOps) answerIfPurged(r *request, n *node, stale error) error {
-	if !fs.isPurged(r, n) {
+func (ops *nameOps) answerIfPurged(r *request, n *node, stale error) error {
+	if !ops.isPurged(r, n) {
 		return stale
 	}
 	switch r.Op() {
 	case fusedev.Getattr:
-		attr, known := fs.attrOfPurged(n)
+		attr, known := ops.attrOfPurged(n)
 		if !known {
 			return stale
 		}
@@ -32,16 +32,16 @@ func (fs *nameOps) answerIfPurged(r *request, n *node, stale error) error {
 	return nil
 }
 
-func (fs *nameOps) isPurged(r *request, n *node) bool {
+func (ops *nameOps) isPurged(r *request, n *node) bool {
 	if !n.isDir {
 		return false
 	}
-	_, _, err := fs.client.Access(r.Context(), n.ino)
+	_, _, err := ops.client.Access(r.Context(), n.ino)
 	return errors.Is(err, unix.ESTALE)
 }
 
 // attrOfPurged asks the kernel for what only a predecessor has told it.
-func (fs *nameOps) attrOfPurged(n *node) (_ fuse.Attr, known bool) {
+func (ops *nameOps) attrOfPurged(n *node) (_ fuse.Attr, known bool) {
 	n.mu.Lock()
 	last, confirmed := n.inode.Attr, n.confirmed
 	n.mu.Unlock()
@@ -52,7 +52,7 @@ func (fs *nameOps) attrOfPurged(n *node) (_ fuse.Attr, known bool) {
 	if attr.Nlink = 0; last.Version != 0 {
 		return attr, true
 	}
-	stat, err := fs.kernelStat(n)
+	stat, err := ops.kernelStat(n)
 	attr.Mode, attr.Uid, attr.Gid, attr.Size = uint32(stat.Mode), stat.Uid, stat.Gid, stat.Size
 	attr.Atime, attr.Atimensec = uint64(stat.Atime.Sec), stat.Atime.Nsec
 	attr.Mtime, attr.Mtimensec = uint64(stat.Mtime.Sec), stat.Mtime.Nsec

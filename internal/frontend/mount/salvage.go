@@ -39,13 +39,13 @@ func expectAt(client *fsclient.Client, at slot, file *node) {
 
 // checkKept fails with EIO if a salvage may have given up changes that were made through the handle. A salvage outlasts
 // every lease, so it waits for the cluster only if the one on the file's size has run out.
-func (fs *openFiles) checkKept(r *request, h *handle) error {
+func (files *openFiles) checkKept(r *request, h *handle) error {
 	if !h.writes() {
 		return nil
 	}
 	n := h.node
 	if !n.isSizeLeased() {
-		if err := fs.sizes.lease(r.Context(), n); errors.Is(err, unix.ESTALE) {
+		if err := files.sizes.lease(r.Context(), n); errors.Is(err, unix.ESTALE) {
 			return h.CheckKeptOutOfReach(r.Context())
 		} else if err != nil {
 			return err
@@ -80,12 +80,12 @@ func (n *node) newestVersion() ident.Pos {
 
 // checkKeptAtClose waits for the cluster only in a process that may have changed the file, and that will see the result.
 // Others, such as a child that closes what it has inherited, learn of a salvage once the mount has heard from the shard.
-func (fs *openFiles) checkKeptAtClose(r *request, h *handle, closer uint64) error {
+func (files *openFiles) checkKeptAtClose(r *request, h *handle, closer uint64) error {
 	switch {
 	case !h.writes():
 		return nil
 	case h.node.isSizeLeased() || h.node.changers.mayInclude(closer) && r.Thread().MaySeeCloseFail():
-		return fs.checkKept(r, h)
+		return files.checkKept(r, h)
 	case h.node.gone.Load() && r.Thread().MaySeeCloseFail():
 		return h.CheckKeptOutOfReach(r.Context())
 	case h.node.gone.Load():

@@ -34,7 +34,7 @@ const (
 
 // saver keeps and sends the unsaved writes of a mount. What it knows of one file is that node's unsaved, under n.mu.
 type saver struct {
-	fs    *openFiles
+	layer *openFiles
 	limit int64        // It is zero unless the mount has the option. A predecessor's writes are saved all the same.
 	bytes atomic.Int64 // Each run also counts for a page.
 	files atomic.Int64 // This many have a record.
@@ -60,7 +60,7 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 			u.mustWait = 0
 		}
 	}
-	if u.Short || h.lostWrite() != nil || len(n.storing) > 0 || s.fs.stopping.Load() {
+	if u.Short || h.lostWrite() != nil || len(n.storing) > 0 || s.layer.stopping.Load() {
 		return false, nil
 	} else if n.writeLease != nil {
 		return u.lease != nil, nil
@@ -75,15 +75,15 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 		return false, err
 	}
 	u.lease, u.taken, u.waited = lease, 0, 0
-	if s.fs.takeWriteLease(n, lease); !lease.AllowsUnsaved() {
-		s.fs.endWriteLease(n, lease)
+	if s.layer.takeWriteLease(n, lease); !lease.AllowsUnsaved() {
+		s.layer.endWriteLease(n, lease)
 		return false, nil
 	}
 	if n.noteAttr(new(lease.AttrAtGrant())); u.record == nil {
-		s.fs.referenceAgain(n.id)
+		s.layer.referenceAgain(n.id)
 		s.files.Add(1)
 		u.unsavedRecord = unsavedRecord{Node: n.id}
-		u.record = unsavedRecords.Add(s.fs.state.ledger, u.unsavedRecord)
+		u.record = unsavedRecords.Add(s.layer.state.ledger, u.unsavedRecord)
 	}
 	u.SavedAt = lease.AttrAtGrant().DataVersion
 	return true, nil
@@ -100,7 +100,7 @@ func (s *saver) mayTake(h *handle) bool {
 
 // take keeps a write for which prepare has said yes, and starts to save it. If it reports false, the write must be made as usual.
 func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset uint64) (_ fsop.Attr, taken bool, _ error) {
-	n, u, state := h.node, &h.node.unsaved, s.fs.state
+	n, u, state := h.node, &h.node.unsaved, s.layer.state
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for s.mayTake(h) && u.isFull() {
@@ -164,7 +164,7 @@ func (s *saver) sendDue(n *node) {
 		}
 		due.sealed = true
 		u.sending++
-		s.fs.background.Go(func() { s.send(n, lease, due, write) })
+		s.layer.background.Go(func() { s.send(n, lease, due, write) })
 	}
 }
 
@@ -177,9 +177,9 @@ var beforeSaving = func(*openFiles) {}
 func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fsclient.Numbered) {
 	buffer, _ := runBuffers.Get().(*[fusedev.MaxIO]byte)
 	defer runBuffers.Put(buffer)
-	u, ctx, data := &n.unsaved, s.fs.ctx, buffer[:sent.length()]
-	s.fs.state.readKept(data, sent.place())
-	beforeSaving(s.fs)
+	u, ctx, data := &n.unsaved, s.layer.ctx, buffer[:sent.length()]
+	s.layer.state.readKept(data, sent.place())
+	beforeSaving(s.layer)
 	attr, err := lease.WriteNumbered(ctx, write, data)
 
 	n.mu.Lock()
@@ -223,7 +223,7 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 
 // lose takes in that a run is refused. The later ones are then never made. It needs n.mu.
 func (s *saver) lose(n *node, refused *run, shortAt ident.Pos, err error) {
-	s.fs.log.Error("writes that had returned are lost, so the file's writers get an error", "inode", n.ino, "offset", refused.Offset, "error", err)
+	s.layer.log.Error("writes that had returned are lost, so the file's writers get an error", "inode", n.ino, "offset", refused.Offset, "error", err)
 	errno, _ := errors.AsType[syscall.Errno](err)
 	if errno != unix.EDQUOT && errno != unix.ENOSPC {
 		errno = unix.EIO
@@ -241,7 +241,7 @@ func (s *saver) dropFirst(n *node) {
 	u := &n.unsaved
 	first := u.runs[0]
 	first.record.Delete()
-	s.fs.state.freeKept(first.place())
+	s.layer.state.freeKept(first.place())
 	u.runs, u.bytes = slices.Delete(u.runs, 0, 1), u.bytes-first.length()
 	s.bytes.Add(-int64(first.length() + pageSize))
 	if len(u.runs) == 0 {
@@ -265,7 +265,7 @@ func (s *saver) noteChange(n *node) {
 
 // dataVersion returns zero if that cannot be learnt.
 func (s *saver) dataVersion(ctx context.Context, n *node) ident.Pos {
-	if now, _, err := s.fs.client.Stat(ctx, n.ino); err == nil {
+	if now, _, err := s.layer.client.Stat(ctx, n.ino); err == nil {
 		return now.DataVersion
 	}
 	return 0
@@ -281,7 +281,7 @@ func (s *saver) checkWhole(ctx context.Context, n *node) error {
 	defer n.mu.Unlock()
 	if shortAt := u.ShortAt; u.Short && shortAt != 0 {
 		n.mu.Unlock()
-		mended := s.fs.client.IsWrittenSince(ctx, fsop.FileVersion{Ino: n.ino, Version: shortAt})
+		mended := s.layer.client.IsWrittenSince(ctx, fsop.FileVersion{Ino: n.ino, Version: shortAt})
 		if n.mu.Lock(); mended && u.ShortAt == shortAt {
 			s.noteChange(n)
 		}
@@ -302,7 +302,7 @@ func (s *saver) tidy(n *node) {
 		u.record.Delete()
 		u.record = nil
 		s.files.Add(-1)
-		s.fs.Forget(n.id, 1)
+		s.layer.Forget(n.id, 1)
 	}
 }
 
@@ -318,7 +318,7 @@ func (n *node) wasTaken(r *request) bool {
 
 // publishes reports whether read-only files become immutable in a folder. It goes by the look-up that came before the change.
 func (s *saver) publishes(dir *node) bool {
-	access, _ := s.fs.client.CachedAccess(dir.ino)
+	access, _ := s.layer.client.CachedAccess(dir.ino)
 	return (access.Fixed|dir.lastAttr().Fixed)&fsop.WhenReadOnly != 0
 }
 
@@ -328,7 +328,7 @@ func (s *saver) prepareForName(ctx context.Context, n, dir *node) error {
 		return err
 	}
 	n.mu.Lock()
-	s.fs.yieldPages(ctx, n)
+	s.layer.yieldPages(ctx, n)
 	ended := n.ended
 	if n.mu.Unlock(); ended == nil {
 		return nil
@@ -341,8 +341,8 @@ func (s *saver) prepareMove(ctx context.Context, at place, into *node) error {
 	if s.files.Load() == 0 && !s.publishes(into) {
 		return nil
 	}
-	found, err := s.fs.client.Lookup(ctx, at.dir.ino, at.name)
-	if n := s.fs.node(s.fs.idOf(found.Ino)); err == nil && n != nil {
+	found, err := s.layer.client.Lookup(ctx, at.dir.ino, at.name)
+	if n := s.layer.node(s.layer.idOf(found.Ino)); err == nil && n != nil {
 		return s.prepareForName(ctx, n, into)
 	}
 	return err
@@ -351,13 +351,13 @@ func (s *saver) prepareMove(ctx context.Context, at place, into *node) error {
 // inherit takes in what predecessors have left, and returns the files that resume must be called for. It comes before their
 // write leases are adopted, since a recall must find the runs.
 func (s *saver) inherit() (files []*node) {
-	state := s.fs.state
+	state := s.layer.state
 	for record, lease := range maps.Collect(lossRecords.All(state.ledger)) {
-		s.fs.client.OweLoss(lease)
+		s.layer.client.OweLoss(lease)
 		record.Delete()
 	}
 	for record, saved := range unsavedRecords.All(state.ledger) {
-		n := s.fs.node(saved.Node)
+		n := s.layer.node(saved.Node)
 		if saved.VersionsAfter != saved.Last {
 			saved.VersionsAfter, saved.ShortAt, saved.SavedAt = saved.Last, 0, 0
 		}
@@ -371,8 +371,8 @@ func (s *saver) inherit() (files []*node) {
 	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.Number, b.Number) })
 	for _, left := range runs {
 		state.keptSoFar.Store(max(state.keptSoFar.Load(), left.Serial))
-		s.add(s.fs.node(left.Node), left)
-		s.noteWrite(s.fs.node(left.Node), left, left.length())
+		s.add(s.layer.node(left.Node), left)
+		s.noteWrite(s.layer.node(left.Node), left, left.length())
 	}
 	return files
 }

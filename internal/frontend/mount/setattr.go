@@ -9,7 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-func (fs *writeOps) setattr(r *request, n *node) error {
+func (ops *writeOps) setattr(r *request, n *node) error {
 	truncates := 0
 	if in, _ := fusedev.Parse[fuse.SetAttrIn](r); in.Valid&fuse.FATTR_SIZE != 0 {
 		truncates = 1
@@ -19,9 +19,9 @@ func (fs *writeOps) setattr(r *request, n *node) error {
 	n.ownWriters.Add(uint64(truncates))
 	n.wake()
 	n.mu.Unlock()
-	attr, err := fs.changeAttr(r, n)
+	attr, err := ops.changeAttr(r, n)
 	if err == nil && n.isDir {
-		fs.tellTwins(n, &attr)
+		ops.tellTwins(n, &attr)
 	}
 	n.mu.Lock()
 	if n.truncating -= truncates; err != nil {
@@ -40,7 +40,7 @@ func (fs *writeOps) setattr(r *request, n *node) error {
 	return err
 }
 
-func (fs *writeOps) changeAttr(r *request, n *node) (fsop.Attr, error) {
+func (ops *writeOps) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	in, _ := fusedev.Parse[fuse.SetAttrIn](r)
 	op := fsop.SetAttr{
 		Ino:      n.ino,
@@ -53,36 +53,36 @@ func (fs *writeOps) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	}
 	op.Atime = given(fileTime(in.Atime, in.Atimensec), in.Valid&fuse.FATTR_ATIME != 0 && !op.AtimeNow)
 	op.Mtime = given(fileTime(in.Mtime, in.Mtimensec), in.Valid&fuse.FATTR_MTIME != 0 && !op.MtimeNow)
-	set := fs.client.SetAttr
+	set := ops.client.SetAttr
 	id, byHandle := in.GetFh()
 	if op.Size != nil && byHandle {
-		if err := fs.handle(id).checkSaved(r.Context()); err != nil {
+		if err := ops.handle(id).checkSaved(r.Context()); err != nil {
 			return fsop.Attr{}, err
 		}
-		set = fs.handle(id).SetAttr
+		set = ops.handle(id).SetAttr
 	} else if op.Size != nil {
-		if err := fs.client.CheckNotRun(r.Context(), new(n.lastAttr())); err != nil {
+		if err := ops.client.CheckNotRun(r.Context(), new(n.lastAttr())); err != nil {
 			return fsop.Attr{}, err
 		}
 	}
 	if op.Size != nil && byHandle && op == (fsop.SetAttr{Ino: n.ino, Size: op.Size}) {
-		if unchanged, err := fs.sizes.judgeTruncation(r, n, *op.Size); err != nil {
+		if unchanged, err := ops.sizes.judgeTruncation(r, n, *op.Size); err != nil {
 			return fsop.Attr{}, err
 		} else if unchanged {
-			set = fs.handle(id).touch
+			set = ops.handle(id).touch
 		}
 	}
 	if op.Mode != nil && *op.Mode&0o111 != 0 {
-		if err := fs.programs.cover(r.Context(), n); err != nil {
+		if err := ops.programs.cover(r.Context(), n); err != nil {
 			return fsop.Attr{}, err
 		}
 	}
 	user := setterOf(r, n, &op)
-	if idle, err := fs.judgeChown(r, n, &user, &op); err != nil {
+	if idle, err := ops.judgeChown(r, n, &user, &op); err != nil {
 		return fsop.Attr{}, err
 	} else if idle {
 		set = func(ctx context.Context, _ fsop.User, _ fsop.SetAttr) (fsop.Attr, error) {
-			attr, _, err := fs.statAttr(ctx, n.ino)
+			attr, _, err := ops.statAttr(ctx, n.ino)
 			return attr, err
 		}
 	}
@@ -90,10 +90,10 @@ func (fs *writeOps) changeAttr(r *request, n *node) (fsop.Attr, error) {
 	afterStores := in.Valid&fuse.FATTR_SIZE == 0 && (op.Mtime != nil || op.Mode != nil)
 	// The kernel lets no page be written back during a truncate, and drops them all after it.
 	c := fileChange{setsSize: true, resizes: in.Valid&fuse.FATTR_SIZE != 0, bytes: afterStores, locked: true}
-	c.bytes = c.bytes || c.resizes && fs.sharing == sharesBacked // but it does not drop those of the backing file
-	attr, err := fs.changeFile(r, n, c, func() (fsop.Attr, error) { return set(r.Context(), user, op) })
+	c.bytes = c.bytes || c.resizes && ops.sharing == sharesBacked // but it does not drop those of the backing file
+	attr, err := ops.changeFile(r, n, c, func() (fsop.Attr, error) { return set(r.Context(), user, op) })
 	if err == nil && c.resizes {
-		fs.backed.truncate(r, n)
+		ops.backed.truncate(r, n)
 	}
 	return attr, err
 }

@@ -31,13 +31,13 @@ func squashingBars(r *request, attr *fsop.Attr, want uint32) bool {
 }
 
 // checkSquashed refuses a caller who needs root's rights for some permissions.
-func (fs *attributes) checkSquashed(r *request, n *node, want uint32) error {
-	if !fs.client.Facts().SquashRoot {
+func (attrs *attributes) checkSquashed(r *request, n *node, want uint32) error {
+	if !attrs.client.Facts().SquashRoot {
 		return nil
 	}
-	stat := fs.client.Access
+	stat := attrs.client.Access
 	if !n.isDir {
-		stat = fs.statAttr
+		stat = attrs.statAttr
 	}
 	attr, _, err := stat(r.Context(), n.ino)
 	if err == nil && squashingBars(r, &attr, want) {
@@ -48,20 +48,20 @@ func (fs *attributes) checkSquashed(r *request, n *node, want uint32) error {
 
 // isClosedToRoot reports whether a node is a directory that a squashed root may not enter. The kernel must ask before each
 // check of that. It needs n.mu.
-func (fs *attributes) isClosedToRoot(n *node) bool {
-	return n.isDir && fs.client.Facts().SquashRoot && !openToAll(&n.inode.Attr, unix.X_OK)
+func (attrs *attributes) isClosedToRoot(n *node) bool {
+	return n.isDir && attrs.client.Facts().SquashRoot && !openToAll(&n.inode.Attr, unix.X_OK)
 }
 
-func (fs *attributes) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {
-	inode, lease, err := fs.client.Stat(ctx, ino)
+func (attrs *attributes) statAttr(ctx context.Context, ino ident.Ino) (fsop.Attr, fsclient.Lease, error) {
+	inode, lease, err := attrs.client.Stat(ctx, ino)
 	return inode.Attr, lease, err
 }
 
-func (fs *attributes) checkSquashedXattr(r *request, n *node, name string) error {
+func (attrs *attributes) checkSquashedXattr(r *request, n *node, name string) error {
 	switch {
 	case strings.HasPrefix(name, "user."):
-		return fs.checkSquashed(r, n, unix.R_OK)
-	case strings.HasPrefix(name, "trusted.") && fs.client.Facts().SquashRoot:
+		return attrs.checkSquashed(r, n, unix.R_OK)
+	case strings.HasPrefix(name, "trusted.") && attrs.client.Facts().SquashRoot:
 		return unix.ENODATA
 	}
 	return nil
@@ -70,13 +70,13 @@ func (fs *attributes) checkSquashedXattr(r *request, n *node, name string) error
 // barsLookup checks one step of a path. An error would make the kernel drop the name for everybody, so that getcwd failed
 // in it and the mounts below it were detached. So where the kernel has the inode the look-up is answered, but barred: the
 // caller's next request about that inode is refused instead. That is only for a call which keeps nothing of what it finds.
-func (fs *nameOps) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
-	if fs.client.Facts().SquashRoot && t.isBarredFrom(dir.id) {
+func (ops *nameOps) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
+	if ops.client.Facts().SquashRoot && t.isBarredFrom(dir.id) {
 		err = unix.EACCES
 	} else {
-		err = fs.checkSquashed(r, dir, unix.X_OK)
+		err = ops.checkSquashed(r, dir, unix.X_OK)
 	}
-	known := fs.nodesOf(found.Ino)
+	known := ops.nodesOf(found.Ino)
 	if !errors.Is(err, unix.EACCES) || known == nil || found.Type == unix.S_IFLNK {
 		return false, err
 	}
@@ -84,7 +84,7 @@ func (fs *nameOps) barsLookup(r *request, t *trail, dir *node, found *fsclient.F
 		return true, nil
 	}
 	if found.Type == unix.S_IFDIR {
-		time.AfterFunc(regainNameAfter, func() { fs.regainName(known[0]) })
+		time.AfterFunc(regainNameAfter, func() { ops.regainName(known[0]) })
 	}
 	return false, err
 }
@@ -93,29 +93,29 @@ func (fs *nameOps) barsLookup(r *request, t *trail, dir *node, found *fsclient.F
 const regainNameAfter = 20 * time.Millisecond
 
 // regainName has the mount look a directory up again, so that getcwd works in it.
-func (fs *nameOps) regainName(n *node) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+func (ops *nameOps) regainName(n *node) {
+	ops.mu.Lock()
+	defer ops.mu.Unlock()
 	n.unwalked = true
-	fs.followLocked(n)
+	ops.followLocked(n)
 }
 
 // checkSquashedLink refuses root a link to a file that Linux would not let nobody make (may_linkat in fs/namei.c).
-func (fs *nameOps) checkSquashedLink(r *request, n *node) error {
+func (ops *nameOps) checkSquashedLink(r *request, n *node) error {
 	if r.Uid != 0 || n.lastAttr().UID == fsop.Nobody {
 		return nil
 	}
-	if err := fs.checkSquashed(r, n, unix.R_OK|unix.W_OK); !errors.Is(err, unix.EACCES) {
+	if err := ops.checkSquashed(r, n, unix.R_OK|unix.W_OK); !errors.Is(err, unix.EACCES) {
 		return err
 	}
 	return unix.EPERM
 }
 
 // followsDeniedLookup reports whether a request follows a barred look-up of its inode.
-func (fs *nameOps) followsDeniedLookup(r *request) bool {
+func (ops *nameOps) followsDeniedLookup(r *request) bool {
 	switch r.Op() {
 	case fusedev.Getattr, fusedev.Setattr, fusedev.Open, fusedev.Opendir, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
-		return fs.client.Facts().SquashRoot && fs.trailOf(r.Thread()).isBarredFrom(r.Node())
+		return ops.client.Facts().SquashRoot && ops.trailOf(r.Thread()).isBarredFrom(r.Node())
 	default:
 		return false
 	}

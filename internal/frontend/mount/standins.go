@@ -56,27 +56,27 @@ func standInFor(ino ident.Ino, before sighting) fusedev.NodeID {
 var standInSeed = maphash.MakeSeed()
 
 // mayBeHeld reports whether the caller of a look-up is holding what it has found under a name that no longer stands for it.
-func (fs *nameOps) mayBeHeld(r *request, t *trail, found *fsclient.Found, at place) (holding, error) {
+func (ops *nameOps) mayBeHeld(r *request, t *trail, found *fsclient.Found, at place) (holding, error) {
 	if !RuleStandIn.Kept() {
 		return notHeld, nil
 	}
 	if found.Type == unix.S_IFDIR {
-		if fs.foundElsewhere(found.Ino, at); t.isRemovingAgain(r.Context(), at) {
+		if ops.foundElsewhere(found.Ino, at); t.isRemovingAgain(r.Context(), at) {
 			return heldByRename, nil // the kernel may take a stand-in for dead
 		}
 	}
 	if r.Thread() == 0 {
-		return fs.mayBeHeldUnseen(r, found, at)
+		return ops.mayBeHeldUnseen(r, found, at)
 	}
-	if found.Type == unix.S_IFDIR && slices.ContainsFunc(fs.unseenSightings(found.Ino), func(s sighting) bool { return s.slot != at.slot() }) {
-		if call, err := r.Thread().AwaitCall(r.Context()); (err != nil || call.Renames()) && !fs.isMover(r) {
-			if held, err := fs.mayBeHeldUnseen(r, found, at); held != notHeld || err != nil {
+	if found.Type == unix.S_IFDIR && slices.ContainsFunc(ops.unseenSightings(found.Ino), func(s sighting) bool { return s.slot != at.slot() }) {
+		if call, err := r.Thread().AwaitCall(r.Context()); (err != nil || call.Renames()) && !ops.isMover(r) {
+			if held, err := ops.mayBeHeldUnseen(r, found, at); held != notHeld || err != nil {
 				return held, err
 			}
 		}
 	}
 	before := t.before(at)
-	if fs.inoOf(before.id) != found.Ino || !before.mayBeInUse() || fs.hasLeft(before) {
+	if ops.inoOf(before.id) != found.Ino || !before.mayBeInUse() || ops.hasLeft(before) {
 		return notHeld, nil
 	}
 	how := perhapsHeld
@@ -85,7 +85,7 @@ func (fs *nameOps) mayBeHeld(r *request, t *trail, found *fsclient.Found, at pla
 			return notHeld, nil
 		}
 	}
-	if linked, err := fs.bothStand(r, before, found, at); linked || err != nil {
+	if linked, err := ops.bothStand(r, before, found, at); linked || err != nil {
 		return notHeld, err
 	}
 	return how, nil
@@ -106,13 +106,13 @@ func (ns *names) isOnlyInTheWay(r *request, dir ident.Ino, at place) bool {
 }
 
 // mayBeHeldUnseen takes any unseen caller's sighting for this one's, until that directory's lock has been seen free.
-func (fs *nameOps) mayBeHeldUnseen(r *request, found *fsclient.Found, at place) (holding, error) {
+func (ops *nameOps) mayBeHeldUnseen(r *request, found *fsclient.Found, at place) (holding, error) {
 	var timeout <-chan time.Time
-	for _, s := range fs.unseenSightings(found.Ino) {
+	for _, s := range ops.unseenSightings(found.Ino) {
 		if s.slot == at.slot() || !s.mayBeInUse() {
 			continue
 		}
-		if linked, err := fs.bothStand(r, s, found, at); err != nil {
+		if linked, err := ops.bothStand(r, s, found, at); err != nil {
 			return notHeld, err
 		} else if linked {
 			continue
@@ -120,7 +120,7 @@ func (fs *nameOps) mayBeHeldUnseen(r *request, found *fsclient.Found, at place) 
 		if timeout == nil {
 			timeout = time.After(unseenTimeout)
 		}
-		if !fs.awaitDirLockUntil(s.dir, timeout) {
+		if !ops.awaitDirLockUntil(s.dir, timeout) {
 			return perhapsHeld, nil
 		}
 	}
@@ -168,12 +168,12 @@ func (ns *names) awaitDirLockUntil(dir *node, end <-chan time.Time) bool {
 }
 
 // bothStand reports whether an earlier name stood for an inode at the same time as the one under which it has been found.
-func (fs *nameOps) bothStand(r *request, held sighting, found *fsclient.Found, at place) (bool, error) {
+func (ops *nameOps) bothStand(r *request, held sighting, found *fsclient.Found, at place) (bool, error) {
 	if held.name == "" {
 		return false, nil
 	}
 	stands := func(p place) (bool, error) {
-		there, err := lookupHeld(fs, r, p)
+		there, err := lookupHeld(ops, r, p)
 		if errors.Is(err, unix.ESTALE) {
 			err = nil // that directory is gone
 		}
@@ -188,7 +188,7 @@ func (fs *nameOps) bothStand(r *request, held sighting, found *fsclient.Found, a
 		return true, nil
 	}
 	// Each change to one of its names gives it a new version.
-	before, _, err := fs.client.Stat(r.Context(), found.Ino)
+	before, _, err := ops.client.Stat(r.Context(), found.Ino)
 	for _, p := range []place{earlier, at} {
 		if err != nil || before.IsDir() {
 			return false, err
@@ -198,7 +198,7 @@ func (fs *nameOps) bothStand(r *request, held sighting, found *fsclient.Found, a
 			return false, err
 		}
 	}
-	after, _, err := fs.client.Stat(r.Context(), found.Ino)
+	after, _, err := ops.client.Stat(r.Context(), found.Ino)
 	return after.Version == before.Version, err
 }
 
@@ -208,11 +208,11 @@ var lookupHeld = func(fs *nameOps, r *request, held place) (fsclient.Found, erro
 }
 
 // answerStandIn serves what needs no state, for a caller that was in no rename after all.
-func (fs *nameOps) answerStandIn(r *request) error {
-	n := &node{id: r.Node(), ino: fs.inoOf(r.Node())}
+func (ops *nameOps) answerStandIn(r *request) error {
+	n := &node{id: r.Node(), ino: ops.inoOf(r.Node())}
 	switch op := r.Op(); op {
 	case fusedev.Getattr:
-		inode, _, err := fs.client.Stat(r.Context(), n.ino)
+		inode, _, err := ops.client.Stat(r.Context(), n.ino)
 		if err != nil {
 			return err
 		}
@@ -222,12 +222,12 @@ func (fs *nameOps) answerStandIn(r *request) error {
 		}
 	case fusedev.Setattr:
 		if in, _ := fusedev.Parse[fuse.SetAttrIn](r); in.Valid&fuse.FATTR_SIZE == 0 {
-			return fs.dispatch(fusedev.Setattr, r, n)
+			return ops.dispatch(fusedev.Setattr, r, n)
 		}
 	case fusedev.Readlink, fusedev.Statfs, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
-		return fs.dispatch(op, r, n)
+		return ops.dispatch(op, r, n)
 	}
-	return fs.refuseStandIn(r, n.ino)
+	return ops.refuseStandIn(r, n.ino)
 }
 
 // refuseStandIn has the kernel repeat a call, which then meets no cause for a stand-in.

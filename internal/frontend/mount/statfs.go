@@ -63,8 +63,8 @@ func isCutOffUtility(client *fsclient.Client, r *request) bool {
 }
 
 // answerCutOffUtility answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
-func answerCutOffUtility(fs *nameOps, r *request, root *node) bool {
-	if !isCutOffUtility(fs.client, r) || fs.conn.DropAttr(root.id) != nil {
+func answerCutOffUtility(ops *nameOps, r *request, root *node) bool {
+	if !isCutOffUtility(ops.client, r) || ops.conn.DropAttr(root.id) != nil {
 		return false
 	}
 	attr := root.lastAttr()

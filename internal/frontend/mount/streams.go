@@ -25,18 +25,18 @@ type trial struct {
 }
 
 // tryStream starts a trial of a handle that is opened for reading, and reports whether a stream is expected.
-func (fs *openFiles) tryStream(n *node, h *handle) bool {
+func (files *openFiles) tryStream(n *node, h *handle) bool {
 	n.mu.Lock()
 	size, again := n.size.Newest(), n.wasRead
 	n.wasRead = true
 	n.mu.Unlock()
-	dir := fs.parentOf(n)
+	dir := files.parentOf(n)
 	if dir == nil {
 		return false
 	}
-	fs.mu.RLock()
+	files.mu.RLock()
 	name := n.name
-	fs.mu.RUnlock()
+	files.mu.RUnlock()
 	if h.OpenedAs(dir.ino, name, size); size < leastStream {
 		return false
 	}

@@ -14,14 +14,14 @@ var RuleLetGo = rule.Declare("a mount drops the kernel's attributes before its o
 //
 // A busy folder's name keeps its timeout through a change that moves no name. The owner still counts this mount among the holders
 // of the lease, so a later change of that name is heard of. The kernel would let a squashed root use the name unchecked.
-func (fs *openFiles) letGo(keys []fsop.Key) bool {
-	namesMustEnd := fs.client.Facts().SquashRoot || slices.ContainsFunc(keys, func(key fsop.Key) bool { return key.Kind == fsop.KindName })
+func (files *openFiles) letGo(keys []fsop.Key) bool {
+	namesMustEnd := files.client.Facts().SquashRoot || slices.ContainsFunc(keys, func(key fsop.Key) bool { return key.Kind == fsop.KindName })
 	for _, key := range keys {
-		for _, n := range fs.nodesOf(key.Ino) {
+		for _, n := range files.nodesOf(key.Ino) {
 			if (key.Kind == fsop.KindAttr || key.Kind == fsop.KindAccess) && RuleLetGo.Kept() {
-				if fs.attrs.dropAttr(n); n.isDir && key.Kind == fsop.KindAccess {
-					if fs.attrs.dropAttrBelow(n); namesMustEnd {
-						fs.awaitNamesUnder(n)
+				if files.attrs.dropAttr(n); n.isDir && key.Kind == fsop.KindAccess {
+					if files.attrs.dropAttrBelow(n); namesMustEnd {
+						files.awaitNamesUnder(n)
 					}
 				}
 			}

@@ -219,7 +219,7 @@ func (ns *names) heldAt(caller thread.ID, at place) heldName {
 	return held
 }
 
-// oust records an answer to an unseen caller other than the directory that is placed there. It needs fs.mu.
+// oust records an answer to an unseen caller other than the directory that is placed there. It needs names.mu.
 func oust(s sighting) {
 	s.dir.ousted = append(slices.DeleteFunc(s.dir.ousted, func(old sighting) bool {
 		return !old.mayBeInUse() || old.slot == s.slot && (old.id == s.id || isStandIn(old.id) && isStandIn(s.id))

@@ -65,14 +65,14 @@ func (c *wholeCall) givesWay(n *node) bool {
 	return c.wantedAt != 0 && leaseClock.Now().Sub(c.wantedAt) > clock.LeaseTerm && c.written >= fusedev.MaxIO
 }
 
-func (fs *writeOps) notePunch(n *node, p *punch) {
+func (ops *writeOps) notePunch(n *node, p *punch) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.lastCall == p.call { // or else nothing would say when it is over
 		n.punch = p
 	}
 	if n.writeLease != p.call.lease { // they may have a later write already
-		fs.pages.drop(n)
+		ops.pages.drop(n)
 	}
 }
 
@@ -90,12 +90,12 @@ func (n *node) awaitPunch(ctx context.Context, data []byte, offset uint64) bool 
 }
 
 // holdThroughCall keeps the write lease until the caller lets go of the inode's lock.
-func (fs *writeOps) holdThroughCall(r *request, n *node) (*wholeCall, error) {
+func (ops *writeOps) holdThroughCall(r *request, n *node) (*wholeCall, error) {
 	n.lockPassed(r)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for n.call == nil {
-		if fs.stopping.Load() {
+		if ops.stopping.Load() {
 			return nil, unix.ENOTCONN
 		}
 		if n.ending > 0 || n.waitingReads > 0 {
@@ -106,33 +106,33 @@ func (fs *writeOps) holdThroughCall(r *request, n *node) (*wholeCall, error) {
 		}
 		n.askedAt = leaseClock.Now()
 		n.mu.Unlock()
-		lease, err := fs.handle(handleID(r)).LeaseCall(r.Context(), userOf(r))
+		lease, err := ops.handle(handleID(r)).LeaseCall(r.Context(), userOf(r))
 		if n.mu.Lock(); err != nil {
 			return nil, err
 		}
-		if fs.takeWriteLease(n, lease); n.writeLease == lease && n.ending == 0 && n.call == nil {
+		if ops.takeWriteLease(n, lease); n.writeLease == lease && n.ending == 0 && n.call == nil {
 			last := n.lastCall
 			stalled := last != nil && last.stalled && last.appends && last.left > 0 && last.caller == r.Thread() && r.Op() == fusedev.Write
-			fs.beginCall(n, &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease, stalled: stalled})
+			ops.beginCall(n, &wholeCall{caller: r.Thread(), unique: r.Unique, lease: lease, stalled: stalled})
 		}
 	}
 	return n.call, nil
 }
 
 // beginCall needs n.mu.
-func (fs *openFiles) beginCall(n *node, call *wholeCall) {
+func (files *openFiles) beginCall(n *node, call *wholeCall) {
 	n.call, n.lastCall = call, call
 	n.calls++
-	fs.background.Go(func() { fs.afterCall(n, call) })
+	files.background.Go(func() { files.afterCall(n, call) })
 }
 
 // afterCall gives the lease up once the call is over, unless mappings use it.
-func (fs *openFiles) afterCall(n *node, call *wholeCall) {
-	locked := fs.awaitInodeLock(n) // whose request ends the call
+func (files *openFiles) afterCall(n *node, call *wholeCall) {
+	locked := files.awaitInodeLock(n) // whose request ends the call
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !locked {
-		n.awaitSilence(fs, call, unprovenCallSilence)
+		n.awaitSilence(files, call, unprovenCallSilence)
 	} else if n.call == call {
 		n.endCall()
 	}
@@ -144,15 +144,15 @@ func (fs *openFiles) afterCall(n *node, call *wholeCall) {
 		n.wake()
 	}
 	if n.call == nil && (len(n.storing) == 0 || n.clear && len(n.fills) == 0 || n.isFenced()) {
-		fs.endWriteLease(n, call.lease)
+		files.endWriteLease(n, call.lease)
 	}
 }
 
 // awaitSilence returns once a call is over. It takes one for that which has sent nothing for a while. It needs n.mu.
-func (n *node) awaitSilence(fs *openFiles, call *wholeCall, while time.Duration) {
-	for n.call == call && fs.ctx.Err() == nil {
+func (n *node) awaitSilence(files *openFiles, call *wholeCall, while time.Duration) {
+	for n.call == call && files.ctx.Err() == nil {
 		replies := n.size.Replies()
-		if !n.awaitFor(fs.ctx, while, func() bool { return n.call != call }) && n.changing == 0 && n.size.Replies() == replies {
+		if !n.awaitFor(files.ctx, while, func() bool { return n.call != call }) && n.changing == 0 && n.size.Replies() == replies {
 			call.stalled = true
 			n.endCall()
 		}
@@ -160,14 +160,14 @@ func (n *node) awaitSilence(fs *openFiles, call *wholeCall, while time.Duration)
 }
 
 // awaitCall is for the end of a write lease. It needs n.mu.
-func (fs *openFiles) awaitCall(n *node, lease *fsclient.WriteLease) {
+func (files *openFiles) awaitCall(n *node, lease *fsclient.WriteLease) {
 	// A call that sends nothing for so long may be waiting for a page of a file that the other mount holds in the same way.
-	for n.call != nil && n.writeLease == lease && lease.Until() != 0 && fs.ctx.Err() == nil {
+	for n.call != nil && n.writeLease == lease && lease.Until() != 0 && files.ctx.Err() == nil {
 		while := clock.LeaseTerm
 		if n.call.stalled {
 			while = stalledCallSilence
 		}
-		n.awaitSilence(fs, n.call, while)
+		n.awaitSilence(files, n.call, while)
 	}
 }
 
