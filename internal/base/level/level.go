@@ -11,14 +11,12 @@ import (
 	"strings"
 )
 
-// Level stands for a protocol and a set of formats. Release 0.3.0 records no level, so zero means level 3.
+// Level stands for a protocol and a set of formats.
 type Level uint8
 
 const (
-	// Oldest is the level of release 0.3.0.
-	Oldest Level = 3
-	// Four is the level of release 0.4.0.
-	Four Level = 4
+	// unrecorded is the level of a tree that records none, as those of releases up to 0.3.0 do.
+	unrecorded Level = 3
 	// Previous is the level of release 0.5.0.
 	Previous Level = 5
 	// Current is the level of this release.
@@ -42,7 +40,7 @@ func OfRelease(name string) Level {
 }
 
 // Number returns the level as operators and version bytes have it.
-func (l Level) Number() uint8 { return uint8(max(l, Oldest)) }
+func (l Level) Number() uint8 { return uint8(max(l, unrecorded)) }
 
 func (l Level) String() string { return strconv.Itoa(int(l.Number())) }
 

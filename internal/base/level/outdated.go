@@ -4,7 +4,7 @@ package level
 // shard's rows lack, and let tests plant such rows.
 var (
 	// Projects lets a shard count its usage, and inodes be in projects.
-	Projects = Gate{Four, "usage and projects"}
+	Projects = Gate{4, "usage and projects"}
 
 	// OutsideNames lets a file in a folder for publishing count its names elsewhere.
 	OutsideNames = Gate{5, "counting a published file's other names"}

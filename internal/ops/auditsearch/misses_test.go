@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/ops/auditsearch"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/event"
@@ -72,7 +71,7 @@ func TestAChmodHasItsPathOnceASecondNameHasGone(t *testing.T) { searchChmodsOfLi
 
 func TestAChmodOfALinkFromBeforeTheUpgradeHasItsPath(t *testing.T) {
 	knownbug.Open(t, "Q19", "a chmod is not found")
-	defer namespace.PlantAt(level.Four)()
+	defer namespace.PlantAt(4)()
 	searchChmodsOfLinks(t)
 }
 

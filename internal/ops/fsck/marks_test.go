@@ -51,7 +51,7 @@ func TestAHalfMovedFileIsPublishedJustInAFolderForThat(t *testing.T) {
 }
 
 func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
-	raise := namespace.PlantAt(level.Four)
+	raise := namespace.PlantAt(4)
 	defer raise()
 	simulateAlone(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
 		dirs := w.apart(2)
@@ -72,7 +72,7 @@ func TestARepairLeavesTheOwnMarkOfALinkFromBeforeTheUpgrade(t *testing.T) {
 
 func TestARepairLeavesTheMarkFromBeforeTheUpgradeOfAHalfLinkedFile(t *testing.T) {
 	knownbug.Open(t, "D39", "has lost its own mark")
-	raise := namespace.PlantAt(level.Four)
+	raise := namespace.PlantAt(4)
 	defer raise()
 	simulateAlone(t, simcluster.Options{Seed: 1, Shards: 8, Level: level.Previous}, func(w *world) {
 		dirs := w.apart(3)

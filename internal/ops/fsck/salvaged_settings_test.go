@@ -63,7 +63,7 @@ func TestASalvageRaisesAConfigurationThatIsBelowItsShardsLevel(t *testing.T) {
 		w.must(w.Admin().Flush(w.ctx, nil))
 		w.Wipe(simcluster.AllNodes)
 		store, lowered := config.NewStore(w.Bucket, ident.SeededRandom(1)), *w.config()
-		lowered.Level, lowered.Offered = level.Previous, level.Four
+		lowered.Level, lowered.Offered = level.Previous, 4
 		w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
 		_, err := store.Replace(w.ctx, &lowered)
 		w.must(err)

@@ -73,7 +73,7 @@ func (w world) du(c *fsclient.Client, top ident.Ino) project.Usage {
 }
 
 func TestATreeOfTheOldestLevelGainsItsTotalsWhileInUse(t *testing.T) {
-	raise := namespace.PlantAt(level.Oldest)
+	raise := namespace.PlantAt(3)
 	defer raise()
 	simulateAlone(t, simcluster.Options{Seed: 70, Shards: 6, Level: level.Previous}, func(w world) {
 		c := w.client("artist")

@@ -115,7 +115,7 @@ func TestASharedFileGoesToTheProjectThatOutlastsItsOwn(t *testing.T) {
 		})
 		return follows
 	}
-	if vendorFollows(level.Four) || vendorFollows(level.Current) {
+	if vendorFollows(4) || vendorFollows(level.Current) {
 		t.Error("the removed project's vendor reaches the file in another project")
 	}
 }

@@ -77,7 +77,7 @@ func TestAFileIsOnlyInAProjectInWhichItHasAName(t *testing.T) {
 }
 
 func TestAFileThatJoinedBeforeTheUpgradeLeavesToo(t *testing.T) {
-	raise := namespace.PlantAt(level.Four)
+	raise := namespace.PlantAt(4)
 	defer raise()
 	simulateAlone(t, simcluster.Options{Seed: 94, Shards: 4, Level: level.Previous}, func(w world) {
 		c := w.client("artist")
