@@ -1,17 +1,9 @@
 package fsclient
 
 import (
-	"context"
-
 	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 // Level returns the level that the cluster offers, which every shard has entered. It never falls, and it costs no message.
 // It is zero until a node has answered, so it may choose only between two ways that are both right.
 func (c *Client) Level() level.Level { return c.router.Table().Level }
-
-// Offers reports whether the cluster has opened a gate. It waits until a node has answered once.
-func (c *Client) Offers(ctx context.Context, gate level.Gate) (bool, error) {
-	err := c.errno(ctx, c.router.Ready(ctx))
-	return err == nil && gate.Open(c.Level()), err
-}
