@@ -36,6 +36,11 @@ The product has one new counter, of fetches, and two variables that the test set
 - **First reads with timeouts on** varied by one `GETATTR` after a listing. Those rows now use the mount that gives none.
 - **Counting the mount's own requests** made `copy_file_range` take two to five, but only beside busy loops.
 
+## That it is steady
+
+It passed 85 runs of 85 on three cores. Sixty of them ran four at a time, mostly beside three busy loops, and 16 of those under the race detector.
+Apart from that first copy, seven rows in all needed more than five tries: five of the lock, and two of the unlink.
+
 ## That it can fail
 
 Each of these was put into the product, alone, and then taken out.

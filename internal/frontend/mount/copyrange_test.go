@@ -13,9 +13,6 @@ import (
 
 func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
 	m := newMeter(t)
-	if allowsStores(t) {
-		t.Skip("the kernel copies by itself where mappings can be written")
-	}
 	text := randomText(1, 8*fusedev.MaxIO+5)
 	m.write("from", text)
 	from, to := m.open("from", os.O_RDONLY), m.open("to", os.O_RDWR|os.O_CREATE)

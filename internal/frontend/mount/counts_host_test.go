@@ -24,7 +24,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -163,8 +162,7 @@ func serveHost(dir string, answers io.Writer) (err error) {
 	for _, name := range []string{"asking", "caching"} {
 		options := mount.Options{
 			Dir: filepath.Join(dir, name), Dialed: func(client *fsclient.Client) { h.clients = append(h.clients, client) },
-			Client:   fsclient.Options{Addrs: c.Addrs(), Credential: c.Credential(creds.Client), Network: c.Net.Host(name)},
-			Mappings: mount.MappingOptions{Writable: os.Getenv(devcluster.WritableMappingsVariable) == "1"},
+			Client: fsclient.Options{Addrs: c.Addrs(), Credential: c.Credential(creds.Client), Network: c.Net.Host(name)},
 		}
 		if err := os.Mkdir(options.Dir, 0o755); err != nil {
 			return err
