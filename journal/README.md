@@ -12,6 +12,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The main job and its number](main-job.md). Which one job and number do we tune against?
 - [What the first benchmark hid](true-benchmark.md). Which of its results had the benchmark made itself?
 - [Options passed over on paper](options-passed-over.md). Which designs were ruled out before any code existed?
+- [What we take from prior work](prior-work.md). Which ideas come from where, and where do we differ?
 - [What testers found in the fixes of 0.4.0's bugs](testing-the-fixes.md). How often does a fix break something else, and how?
 - [What the fixes of 0.4.0's bugs cost together](cost-of-the-fixes.md). How much slower are a lone write and render night, and why?
 - [A wrong calendar](calendars.md). What does a jump do to each schedule, expiry and age?

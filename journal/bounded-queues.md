@@ -73,3 +73,8 @@ One run on a busy machine had calls of 93 s while shrinking, and no baseline, so
 
 The third run of 0.3.0 had five failures when its time limit ended it. The host took more time from 0.3.0's runs than from the others. A steady window has about 90 tasks, so the ratios are rough.
 The first run had twice the textures, and this did not reproduce its 93 s. The commit also has the zones' caches and more, so the gain is not this change's alone. The longest steady call has doubled, and we do not know why.
+
+## Details as of 0.6.0
+
+**Queues form before admission.** A volume may owe an owner only about what it acknowledges in 150 ms (`server/journal/backlog.go`).
+While commits or reads are late, flushes and repairs give way. A transfer whose bytes still arrive is not repeated.

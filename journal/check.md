@@ -129,3 +129,51 @@ asked too late. On `b95d965` the drains took 131 and 66 s, and the bursts' longe
   no history, so what held the call up is not known.
 - A mount's descriptors rise for a while, since it keeps up to 128 open in `/proc`. The heaps and the bucket also rise within the soak's
   rule, and did so in an earlier hour too. One hour cannot tell that from a slow leak.
+
+## Details as of 0.6.0
+
+### Killed jobs and unsaved writes
+
+`killed-jobs` kills jobs in a write, a truncate, an unlink and two renames on a mount that is cut off, runs them again elsewhere, and checks their frames once the mount is back. A job that stays fails it. Now and then one does, since the kernel has queued it behind another rename (known issues), and the report then says so.
+
+`save-on-close` mounts with that option, and has each client write new files with no pause while the others look at them. It makes the faults of `chaos`, but crashes and restarts a mount where that would kill, pause or cut it.
+
+### Every way of reading
+
+`every-way` needs root, so `all` leaves it out for other users. It also needs io_uring and user namespaces. It leaves out the shared mappings that its mounts refuse, and says so. `SHOAL_WRITABLE_MAPPINGS=1` brings stores in.
+It adds a mount
+in a PID namespace of its own, scales the cluster, fails nodes, and pauses, cuts off, crashes and restarts the other mounts.
+
+| | |
+| --- | --- |
+| reads | `read`, AIO and io_uring, each also with `O_DIRECT`; private and shared mappings; `sendfile`, `splice` and `copy_file_range` |
+| changes | writes, appends, holes, truncations, and stores through shared mappings with and without `msync` |
+| descriptors | held, or opened for each call |
+| callers | root; a user who needs a secondary group; the root of a rootless container; and on x86-64 a 32-bit program |
+
+Every byte and every end of file must be that of the last change acknowledged before the read began, or of one under way.
+The first three ways must also see a write wholly or not at all. A store counts as acknowledged once it is made. Only a pause or a cut of its own
+mount may lose it, and only before `msync` has returned. No call may fail, except with the EIO that tells of such a loss. A copy may also get EIO at a page that a truncation is cutting off (M32), and what it has copied before is still judged.
+
+### The soak
+
+`soak` adds render night, through the mounts and Go clients together, at 3 tasks a second
+with frames of 2 to 5 MB. The cluster keeps moving between `--nodes` and twice as many, one node or zone after another
+fails, and the whole bucket takes 100 PUTs and 300 GETs a second. Render night's gates must hold,
+with no excuse for a slow call. It needs about 5 cores and 10 GB of disk. After its duration it can wait for some minutes, until the nodes that are kept out of service have returned.
+
+The mounts and the nodes of zone `a` are never killed, since that would hide a leak. Every 5 s it samples their memory,
+goroutines and descriptors, the fullest journal and the bucket's size, and it prints the median of each sixth of the run.
+A run of 10 minutes or more fails if a figure's median over the last third exceeds that over the second and third sixths
+by more than a fifth, plus this slack:
+
+| resident memory | live heap | goroutines | descriptors | journal | bucket |
+| --- | --- | --- | --- | --- | --- |
+| 16 MiB | 8 MiB | 20 | 10 | 10% of its size | 256 MiB |
+
+A node's medians are of the times when it serves shards, since it holds far less while it is kept out of service. Its other samples count only if they raise the late median. The run also fails if a sixth has under 5 samples
+of a figure, or if either third that is compared has under 10 with shards.
+
+### Upgrades and the hard cases
+
+`upgrade` and `upgrade-night` also kill a node in each direction, and wake an old one after finalizing. The burst of `hard-cases` is four times what the journals hold.

@@ -80,3 +80,8 @@ Each place keeps the pauses that it had. The series that double a timeout or spa
 
 Seeds 1 to 2,000 passed on commit 337bc8c, and no assertion fired. They ran at the lowest priority under a load of up to 300, where 12 batches of ten used up their five minutes of real time.
 Those batches passed at normal priority with the same program, each within those five minutes. The checks that leave a rule out passed too, though for the mount only up to two were run for each rule.
+
+## Details as of 0.6.0
+
+Whoever holds the lock also stages the changes that have queued for it (`combine.go`).
+The pipeline stops the node if a position does not follow the last, if a record would be visible before its commit, or if a record is pending when the state is handed off.

@@ -67,3 +67,11 @@ segment has a file of keys, so a restart with a million chunks takes 0.27 s. Rea
 chunk takes 9.5 µs from the page cache. Use counts do not survive a restart.
 
 That index was in memory, and stopped a disk of small files from filling. [It is now on the disk](cache-disk.md), and there are more queues.
+
+## Details as of 0.6.0
+
+The client answers from its cache while it has a lease on the file and its short lease on the shard runs. The lease
+gives it the names of the file's chunks. It asks for blocks from the node of its own zone that rendezvous hashing picks. A miss
+tries the chunk's previous holder there, then the other zones, then the owner, who sends dirty bytes or the place in a pack. Every 16 KiB block is
+checked against a checksum that also covers its address. For a scattered tile the node checks the blocks, and sends only the
+pages needed, under a checksum of their own. A popular chunk is copied to more nodes, down a tree.

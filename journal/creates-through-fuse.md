@@ -30,7 +30,7 @@ Only the third of these is kept: see [Taken out again](#taken-out-again).
 What they cost: inotify reports a create before its commit, and also one that fails. An exclusive create of a taken name is a commit and
 not a look-up, so one such failure stops presuming in that directory for 2 s.
 
-Three alternated runs of each on a 32-core virtual machine with Linux 7.3, with the commands of [the performance page](../docs/internals/performance.md).
+Three alternated runs of each on a 32-core virtual machine with Linux 7.3, with the commands of [the page of benchmarks](../docs/internals/benchmarks.md).
 Both sides have the same servers. Other tenants slowed the second pair.
 
 | | before | after |

@@ -74,3 +74,9 @@ Pulses rest for 14 s after throttling, so an outage could pass unseen for 18 s. 
 - **A second failure in the same outage.** A successor has two replicas and no successor of its own. A node that restarts cannot join without the bucket.
 - **An owner that has consented cannot vouch alone,** until 3 s after the bucket is back.
 - **Mounts of 0.3.0** do not hear of woken successors, and wait as before. [They keep their locks](bugs/V11-a-woken-successor-breaks-old-locks.md).
+
+## Details as of 0.6.0
+
+**Failover without the bucket.** Each segment that serves, or is being handed its shard, has a **dormant successor**, which is a takeover on its two other replicas whose epoch was given out ahead. It may wake only with the owner's **consent**, which is a mark in the log.
+An owner gives that while the bucket fails it, and the successor then copies the metadata that the owner has cached. If both replicas stop hearing the owner, or cannot call it, the successor takes over as usual, and tells every node, since no routing table names it.
+A later takeover that finds the consent seals the successor too, and a handoff or a stop first withdraws it (`server/journal/successor.go`).

@@ -75,3 +75,11 @@ One suspect is that a look-up before a create is now leased, and a listing with 
 ## Not done
 `mkdir` is still a transaction, at 4X+2S, since a new folder goes to another shard. An intent logged ahead of time for a blank inode would make it one commit, but the first
 change in the folder would then wait for that intent to finish. A create in a folder whose attributes other mounts hold still revokes them, at 2X+S.
+
+## Details as of 0.6.0
+
+**Early answers.** A change that revokes nothing needs only its commit, so the replicas tell the client directly that they have synced it. The client returns
+once two agree, after one round trip between zones and a sync. Until the owner has heard too, reads of what changed wait (`server/shard/early.go`).
+A client surrenders its own leases for the length of its change, and the answer renews them with the change applied (`frontend/fsclient/surrender.go`).
+So a client that is alone in a folder sends one request for each create, write, `chmod`, rename or unlink, and none between them. A long run of writes goes without renewals.
+While commits spend nearly all their time in queues, only the owner answers.

@@ -57,3 +57,8 @@ The extra round of polls took for granted that the watcher had a record of every
 
 A reviewer, a model, saw reads take 510 ms after a kill, in place of 45, once in about 200 simulated runs. The watchers' polls were under way as the refusal came, and their replies still named the old planner.
 A watcher now polls all nodes again before it plans. `TestAPlannerThatIsKilledJustBeforeATickIsReplacedAtOnce` failed 35 of 40 runs without that, and none with it.
+
+## Details as of 0.6.0
+
+**Early reads.** During that wait the new owner makes no change, but answers reads and grants leases. Each message to a replica says up to which position every record is visible, and the seals return that.
+A read of any key that a later record has written waits, since the old owner may still serve the value before it (`server/shard/commit/overlap.go`).

@@ -59,3 +59,14 @@ program that exits after `Close` would have ended its calls early. `Close` now w
 ## What is left
 - If a mount is killed with its keeper, the kernel ends its calls at once. Their changes may still land within 6.2 s.
 - It rests on clocks as leases do. An owner's thread that stops for seconds between the check and the revocation, while its other threads run, would also break it. It has not been modelled.
+
+## Details as of 0.6.0
+
+The ticket names one of the client's 256 slots on the shard, and a sequence number. The record holds the slot's answer, so a retry
+gets the same answer from any later owner. Answers are kept for 10 minutes, and a silent client's for a day; a shard can tell when it has dropped one
+that might matter, and then refuses the change. A client's id is a hash of its credential and a secret, and no request may name another (`base/wire/identity.go`).
+
+**A call that is over stays over.** Each frame from a client carries a deadline, 3 s ahead by the node's clock. The owner logs a change, or a
+transaction's decision, only before it, and otherwise asks the client for a new one. A call that is given up withdraws its ticket. If no owner
+answers, it waits out the deadline and a lease term (`frontend/fsclient/deliver.go`). By then no cache has the old value, and a read at the owner waits for a
+change that has been hidden for so long.

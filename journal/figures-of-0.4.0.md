@@ -2,7 +2,7 @@
 
 Release 0.4.0 is eeab5a3f. The later commits that this page names are in the history only as one, e2f03edb.
 
-These are all the runs on one machine behind [the performance page](../docs/internals/performance.md), which has the commands. Each batch had a fresh virtual machine of 32 EPYC cores and 128 GiB, with Linux 6.18 and 79 GB free on ext4.
+These are all the runs on one machine behind [the summary](#the-summary-with-its-commands), which has the commands. Each batch had a fresh virtual machine of 32 EPYC cores and 128 GiB, with Linux 6.18 and 79 GB free on ext4.
 Each run had a new cluster. "Host" is how many processor-seconds the machine waited for its host. No run failed a gate.
 
 ## One load for three versions
@@ -125,3 +125,126 @@ On three busy cores, six runs of each gave 3.8 to 7.5 files a second for 0.3.0, 
 
 Flat, with journals of 4 GiB, 1,105,905 entries took 55.6, 55.0 and 59.5 s, and their repeat 5.8, 5.9 and 5.7 s. A hundred frames of 15 MiB then took 5.7, 6.8 and 4.6 s.
 Before the import's last fixes, 200 such frames had gone at 353 to 383 MiB/s flat and 212 to 358 zoned, and the entries at 17,700 to 19,400 a second zoned. The two were not run in turn.
+
+## The summary, with its commands
+
+- **Shoal is faster than MooseFS** at starting programs. It is about level overall when both must sync each write.
+- **It is slower than MooseFS** in a crowded folder, and several times slower for programs that write in small pieces and never sync.
+- **It is faster than 0.3.0** while a cluster resizes across zones, and at creating files in one folder.
+- **It is no faster than 0.3.0** on a steady render night on one machine. Its slowest tasks wait longer on a flat network, and with small caches. It is also slower at opening a file and at first reading a large new one.
+- **The first version starts a program in half the time.** It let the kernel keep names and pages, which we [gave up for correctness](names.md).
+
+Unless a section says otherwise, six nodes, four mounts, the bucket and the load shared one otherwise idle virtual machine, with 32 EPYC cores, one disk and Linux 6.18.
+The systems ran in turn, three times each, and a cell gives each run or their range. This release's `shoal bench` made the load for all of them, and every such run held its gates.
+"Zoned" adds `--zone-round-trip 1ms --local-round-trip 200us` to `shoal dev up`, and "flat" adds nothing.
+
+### Render night, summed up
+
+The cluster goes from 6 to 12 nodes and back, with frames of full size. The machine could not keep up with twice this rate, in 0.4.0 or in 0.3.0.
+**A window has only 110 to 200 tasks, so its p99 is its second slowest task.** The runs are too short to delete any frame.
+
+    shoal dev up --dir D --detach --mounts 4 --journal-size 2GiB --cache-disk 2GiB
+    shoal bench render-night --dir D --seed 1 --rate 4 --frame-size 10MB-25MB --textures 256 \
+        --frame-room 28GB --warm-up 15s --duration 35s --at-peak 2s --settle 20s --max-settle 25s
+
+| | 0.3.0, flat | 0.4.0, flat | 0.3.0, zoned | 0.4.0, zoned |
+| --- | --- | --- | --- | --- |
+| A task's steady wait, median, s | 4.0, 3.5, 2.9 | 3.4, 3.2, 6.7 | 4.4, 3.7, 4.1 | 6.0, 3.9, 4.3 |
+| Its p99, s | 12.7, 11.8, 8.2 | 13.7, 15.3, 23.3 | 13.9, 12.7, 14.6 | 19.9, 13.6, 13.6 |
+| p99 while growing, against steady | 0.98, 0.98, 2.90 | 1.48, 1.18, 1.06 | 1.75, 2.05, 1.78 | 1.12, 1.15, 1.13 |
+| p99 while shrinking, against steady | 1.72, 0.76, 1.82 | 1.21, 1.35, 1.01 | 1.50, 1.37, 1.72 | 0.87, 1.22, 1.19 |
+| The longest call, s | 1.5, 0.6, 0.5 | 0.8, 1.3, 0.4 | 2.0, 1.9, 8.5 | 0.3, 1.1, 0.3 |
+| Tasks per CPU-second | 0.28, 0.30, 0.31 | 0.31, 0.31, 0.31 | 0.25, 0.25, 0.25 | 0.24, 0.24, 0.23 |
+
+A slow steady window flatters the ratios, as in 0.4.0's third flat run and its first zoned one. The host took processors away during those, and during all flat runs of 0.3.0.
+
+These flat runs had a local cluster's default `--cache-disk 256MiB`, which is a fifth of what Sizing asks for. They used `--duration 50s --settle 30s`, and no `--max-settle`.
+The first version cannot run zoned. A script resized it, and closed each window 30 s after the change.
+
+| | first version (`45dd56a`) | 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| A task's steady wait, median, s | 2.8, 2.6, 2.7 | 3.6, 3.8, 3.6 | 4.3, 4.9, 4.3 |
+| Its p99, s | 8.0, 7.6, 7.3 | 8.3, 9.2, 9.1 | 10.9, 18.0, 34.7 |
+| p99 while growing, against steady | 1.73, 1.24, 1.34 | 1.20, 7.64, 1.05 | 1.91, 3.72, 1.48 |
+| p99 while shrinking, against steady | 1.70, 1.18, 1.26 | 1.19, 6.84, 0.95 | 1.26, 3.33, 1.66 |
+| The longest call, s | 1.8, 2.7, 2.3 | 0.3, 0.5, 0.2 | 0.4, 0.3, 0.6 |
+| Tasks per CPU-second of the whole machine | 0.34, 0.38, 0.39 | 0.30, 0.31, 0.31 | 0.29, 0.30, 0.29 |
+
+Here 0.4.0 is the slowest of the three. In two of its runs, and one of 0.3.0's, some programs took about a minute to start.
+
+### Beside MooseFS
+
+MooseFS 3.0.117 had one master, three chunk servers, two copies and four mounts. It promises less: it syncs data after replying, syncs no metadata, and can show names and attributes that are a second old.
+The table gives Shoal's tasks a second divided by MooseFS's, flat, so above 1 Shoal is faster. Each of the shapes 1, 2 and 3 ran once.
+
+    shoal bench loads --mount A,B,C,D --duration 2s --shape N    # with and without --sync
+
+| | both with `O_SYNC` | neither | neither, and Shoal has `--save-on-close` |
+| --- | --- | --- | --- |
+| `job-starts` | 1.52, 1.65, 2.23 | 1.66, 1.61, 2.35 | 1.62, 1.79, 2.24 |
+| `republished-tiles` | 1.40, 1.02, 1.43 | 0.16, 0.24, 0.21 | 1.08, 0.47, 0.74 |
+| `fresh-frames` | 0.81, 0.99, 1.06 | 0.33, 0.18, 0.30 | 0.43, 0.31, 0.42 |
+| `crowded-folder` | 0.46, 0.46, 0.41 | 0.48, 0.44, 0.44 | 0.43, 0.45, 0.40 |
+| Geometric mean | 0.99 | 0.46 | 0.68 |
+
+### Single calls
+
+These are the medians of `shoal bench lone --rounds 12`, in milliseconds, with the owner in another zone. The floor is one round trip and one sync, measured bare in the same runs.
+
+| | 0.3.0, flat | 0.4.0, flat | 0.3.0, zoned | 0.4.0, zoned |
+| --- | --- | --- | --- | --- |
+| The floor | 0.32 to 0.35 | 0.28 to 0.32 | 1.47 to 1.52 | 1.46 to 1.56 |
+| A write of 4 KiB | 1.05 to 1.15 | 0.93 to 1.21 | 2.48 to 2.61 | 2.40 to 2.73 |
+| Create | 1.21 to 1.31 | 1.02 to 1.32 | 2.66 to 2.78 | 2.51 to 2.88 |
+| Rename | 1.28 to 1.37 | 1.09 to 1.42 | 2.72 to 2.90 | 2.58 to 2.96 |
+| `mkdir` | 2.58 to 2.78 | 2.19 to 2.76 | 7.00 to 7.38 | 6.77 to 7.51 |
+
+For the next table, one thread repeated a call for a second, on a warm file of 16 MiB that is six folders deep. It gives the means, in microseconds.
+
+| | 0.3.0 | 0.4.0 | 0.4.0, immutable | local ext4 |
+| --- | --- | --- | --- | --- |
+| `stat` | 42 to 48 | 42 to 45 | 2.5 to 2.8 | 1.7 to 1.8 |
+| A failed look-up | 36 to 45 | 35 to 39 | 2.0 to 2.1 | 1.2 to 1.3 |
+| A read of 10 KB at random | 70 to 82 | 53 to 72 | 1.4 to 1.8 | 1.1 to 1.4 |
+| Open, read 64 KiB and close | 240 to 249 | 298 to 345 | 84 to 96 | 5.9 to 6.4 |
+
+### Rates
+
+Each named row is that workload of `shoal bench`, flat. Those on mounts had `--duration 2s --bytes 512MiB`, and the others `--clients 8 --duration 3s`. Moving a tree in and out has the rates of an import.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| `metadata`, thousands a second | 132 to 152 | 147 to 171 |
+| `lookups`, thousands a second | 270 to 295 | 259 to 320 |
+| `create-empty`, in one folder, thousands a second | 8.0 to 9.2 | 12.5 to 15.0 |
+| `cached-read`, MiB/s | 3,310 to 3,430 | 3,770 to 4,330 |
+| `create-own` on mounts, files a second | 5,120 to 5,500 | 5,260 to 6,320 |
+| `create-shared` on mounts, files a second | 830 to 860 | 1,050 to 1,150 |
+| `frames-sync` on mounts, MiB/s | 257 to 282 | 246 to 279 |
+| `first-read` on mounts, MiB/s | 480 to 1,200 | 300 to 450 |
+| A new, idle node over 5 s, in percent of a core | 5.6 to 6.1 | 3.9 to 4.5 |
+| Its resident memory, MB | 83 to 85 | 110 to 123 |
+
+### On separate machines
+
+Here 200 mounts wrote full-size frames, beside 3,800 Go clients with lighter tasks, while the cluster went from 6 to 60 nodes and back. The textures were five times the six nodes' memory caches.
+The 99 virtual machines were a few milliseconds apart, and their hosts took up to half of a machine's processors at times. **Each column is one run.**
+This release ran at 80% of six nodes' peak, on `ff882ea0`, a few fixes before its end.
+
+| | first version | 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| Tasks a second, and resizes | 4, two | 4, two | 6, four |
+| A task's steady wait, median and p99, s | 9.3, 49 | 6.3, 36 | 8.1, 36 |
+| p99 in the minute after growing begins, against steady | 3.6 | 4.7 | 0.9 |
+| The same for shrinking | 4.8 | 3.4 | 1.0 |
+| The longest call of a mount, s | 105 | 71 | 4.0 |
+
+A fifth resize of 0.4.0 shrank with 18 GB unflushed, just after a burst of new folders in the root. **Pooled over all five, growing gave 1.05 times the steady p99, and shrinking 1.95.** Every gate held.
+The Go clients' tasks take under a second, and felt more: 3.9 times their p99 growing and 2.1 shrinking, with calls of up to 5.4 s.
+
+**A folder that keeps changing slows every path through it,** since each then asks the folder's owner. That burst made 20 folders a second, and programs took 17 times as long to start. Give jobs a folder of their own for what they create, away from the paths to tools and textures.
+
+Earlier commits of 0.4.0 gave the following, in one run each.
+
+- Sixty nodes served 5.8 GB/s of reads, 237,000 look-ups a second and 0.37 GB/s of writes at once, through a drain. That is 79% of bare TCP on their machines.
+- 3,800 Go clients rendered through 12 to 300 nodes and back, with a zone frozen at 300. Growing took 17 s, and the longest call 3.5 s.

@@ -44,3 +44,12 @@ retried for ever.
 ## Losers
 A move across shards does not queue for a pinned folder; it tries again. So that it cannot lose for ever, it keeps new holds off
 [the folder](bugs/N9-busy-folder-cannot-be-renamed.md), and younger changes off [its names](bugs/N23-contested-renames-starve.md).
+
+## Details as of 0.6.0
+
+Every change of names is planned as steps, each on one inode. If they are all on one shard they become one record.
+Otherwise the shard that took the request coordinates two phases. Each participant logs an intent, which holds back
+reads of what it will change, finishes its revocations and votes. The coordinator logs its own steps, the answer and the
+decision in one record. A transaction that is not running and has no decision has aborted, so any later owner can finish
+it. A directory that changes parent also pins the ancestors of both places, up to where they meet, so two moves cannot
+make a loop, and unrelated ones never conflict. A change that loses a race tries again, and reserves its names, so the oldest goes first (`server/shard/seniority.go`).

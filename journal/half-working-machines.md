@@ -77,3 +77,16 @@ all of it with stalls of 0.6 s (764 of 718).
 
 A count of connections cannot know what the journal, the cache and the bucket have open. The kernel gives out the lowest free number, so a new connection's own number says how full the table is.
 If the journal still finds none, it closes the newest client's connection. With a limit of 48 no node exits, but a journal of 64 files cannot fill either, and a large write waits.
+
+## Details as of 0.6.0
+
+A node is judged by useful work, against the other nodes. Four times a second it times how late it wakes, a sync of its journal, and
+a message to one of twelve peers and back, of which at least every fourth is large (`probe`). Busy clients time such echoes too, and each node times its pulses. Reports carry the last 15 s, and the planner compares them (`server/planner/outliers.go`).
+A link has two ends, so over a third of a node's peers must find it slow.
+
+The remedy is **probation**. A node that is new, back from being down, or an outlier is `joining`: it owns nothing and caches nothing
+until its probes are as good as the others', and its bucket and the clients have answered it. Each relapse doubles its time out. At most a third of the nodes are kept out,
+though a further one that cannot flush still gives up its shards. All of this is done by ordinary handoffs and takeovers, so a wrong judgment costs only time.
+
+A client that cannot reach a node tunnels its TLS connection through another, which reports that (`proto/route/detour.go`). A read of a disk is given up after 0.5 s
+for another source (`stall`). A client that keeps changes waiting gets no leases for a while, except those that its kernel needs (`proto/lease/slow.go`).

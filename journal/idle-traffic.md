@@ -36,3 +36,13 @@ Instead each node exchanges its list with one registrar every 4 s, and an unchan
 
 An idle client sent 60 messages in 30 s, among 12 nodes and among 48. It still keeps a connection to each node, whose only cost is memory and the kernel's keep-alive.
 While clients come and go, the registrar sends each node the whole sum, at 9 bytes a client.
+
+## Details as of 0.6.0
+
+A client always polls two nodes, its **contacts**, and any other only for a while after it has used that. From four nodes up, it sends all its heartbeats to a contact, which passes them on in batches.
+Each heartbeat names the contacts, so an owner can have one carry a revocation. A contact keeps no lease and decides nothing. If both fail, the client asks each node directly, and learns there that a revocation waits.
+
+
+A node sends heartbeats to its logs' replicas, to six neighbours, and to any peer whose connection has gone silent (`server/journal/reach.go`). The planner keeps each owner to a few replicas.
+Only the three watchers and the node that sums the clients' attendance talk to every node while idle. If a watcher falls silent, five nodes of its zone stand in, and their number doubles each second until one is heard.
+If it lacks the bucket, the next in its zone that has the bucket watches too.

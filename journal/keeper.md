@@ -66,3 +66,12 @@ under the 700 ms that a lease can have left, and a busy worker stalls for that l
   compaction could take one. It was not seen, on a machine of one NUMA node.
 - Locks and write-backs have no receipt, since repeating them is harmless. That a first copy could still come after a later one is `bugs/K16`, and they now leave a trace.
 - The keeper itself is not upgraded. A release that changes the shared memory refuses to take over, and says to mount again.
+
+## Details as of 0.6.0
+
+A **keeper** holds the FUSE device and shared memory, and its child serves. Requests are read straight into that memory, each beside a
+receipt with its change's ticket. A ledger there has the client's identity, and the nodes and handles that the kernel has. A node's id is its inode number, with a top byte that tells several nodes of one inode apart.
+
+If the child is late to renew, the keeper drops the pages of open files. If it dies, stands still or stays late for 30 s, the keeper also kills it and starts a successor. That goes on as the same client, with no leases, and replays
+the requests under their first tickets. It confirms no revocation until the kernel has nothing left from before. An upgrade takes the same path.
+So does the death of the keeper under systemd, which stores its descriptors and hands them to the next.

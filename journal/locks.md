@@ -41,3 +41,9 @@ finishes the releases that it finds. A refused `F_SETLK` takes three round trips
 ## Folders
 `fuse_dir_operations` in `fs/fuse/dir.c` has neither `flock` nor `lock`, so the kernel grants a lock on a folder by itself and sends the mount
 nothing. No mount can refuse it, or make it wait. On Linux 7.3, `flock` on an open folder succeeded while the mount's process was stopped.
+
+## Details as of 0.6.0
+
+**File locks** are in the log. A rival breaks a client's locks on an inode once it has been silent about them for 10 s. Two zones remember each renewal, so that silence [outlasts a change of owner](carried-silence.md).
+Each change to the inode names the unbroken stretch of locks that its client relies on, and is refused if that has ended. A mount hears of a `close` late, so
+the owner has it catch up before refusing anyone for its lock. Waiters queue in the owner's memory (`server/shard/lockqueue.go`).

@@ -22,3 +22,7 @@ Three local clusters of six nodes took turns, with `--zone-round-trip 2ms --loca
 
 What is left is probably the far node as a replica in the writer's own zone, whose report then comes too late to help.
 Spreading a busy owner's appends over several connections was not built, since one machine cannot show its gain.
+
+## Details as of 0.6.0
+
+A frame also avoids an owner at which writes queue.

@@ -136,3 +136,8 @@ waited for that read's 20 s. Any wait of the writing loop for the bucket now cou
 - A node proves its link to the bucket by a read, so one whose keys can only read stays in service.
 - Replicas are picked without regard to which nodes already talk to each other. Fewer partners for each owner would
   batch appends and heartbeats better; that is unmeasured.
+
+## Details as of 0.6.0
+
+**Two sides of a cut.** Each side that has two zones and the bucket can plan. A planner declares a segment only if the nodes that it hears could seal
+the shard's log. The side that could seal fewer shards stops planning once the other has marked it down, for as long as the other's nodes keep up their pulses.

@@ -83,3 +83,13 @@ Each run had 6 nodes, 4 mounts and 16 workers on a machine of 32 cores, with tas
 
 No cost of projects shows. But each run had only 36 to 71 tasks, and the machine's host was busy, so these runs cannot resolve 5%. Projects did not make anything faster.
 [A later run of 1,543 tasks](snapshots.md#render-night-beside-200-snapshots), with small frames, put the cost at under 2%.
+
+## Details as of 0.6.0
+
+**Adoption** begins with a **proposal**, after which no folder can move in. The owner then checks that no other project lies above or below (`server/shard/nesting.go`). Tags go from the top down. Tagging a folder queues it, and its owner then tags its entries. A move between a tagged folder and an untagged one climbs from the latter. If that is inside, the same
+transaction tags the path to it, and otherwise the move gives EXDEV. The adoption is over once a round over the shards finds no more work begun than the round before found finished.
+
+**Quotas.** The top folder's shard is the **bank**. It logs a ceiling for a shard before it grants it, and no shard grows past its allowance. The bank refuses only after it has recalled what the others have not used.
+
+**Confinement.** For a project's credential, the transport finds every inode in a request by its type, and asks whether it is in the project (`base/wire/confine.go`). A node remembers a yes while the project lasts, and asks every 2 s whether it still does. A file with names in two projects passes to the second only that long after the first has ended.
+A method that does not say how it is confined is refused.

@@ -51,3 +51,10 @@ Closing that needs the third option.
 ## Reports filled the journal
 A report was logged without admission, even for inodes that did not exist, and 20 large ones wedged a shard. It now records only what is or may be an orphan,
 and waits for credit. While a report cannot be recorded the orphans' clock stands still, or a full journal would cost living clients their files.
+
+## Details as of 0.6.0
+
+**Open files.** An unlinked inode stays readable until two minutes after the last client said that it had it open, so `open` needs no
+message. Those minutes are counted in the log, and only while the shard is served. Its contacts tell one node that a client is there, and that node tells the rest (`proto/lease/attendance.go`).
+If one falls silent instead, the unlinked files that it may have open stay for a day, within a bound on space (`proto/lease/absence.go`). A new owner after a takeover does not know
+which those are, so it keeps all that were made before the silence (`proto/lease/untold.go`). The bucket has a list of the clients, in case every node restarts meanwhile.

@@ -5,7 +5,7 @@ In the first comparison, a first read of another mount's file ran at 261 MiB/s a
 frame took 20 ms against 10, and in whole tasks a job's start took 228 ms, where alone it took 55.
 
 Unless marked busy, figures are from otherwise idle 32-core virtual machines with Linux 6.18, with the commands of
-[the performance page](../docs/internals/performance.md). Each variant ran once or twice, so differences under a fifth mean little.
+[the page of benchmarks](../docs/internals/benchmarks.md). Each variant ran once or twice, so differences under a fifth mean little.
 
 ## Kept
 - **A new file's first two readers read from its owner's log.** A fresh chunk had gone whole to a cache node before its

@@ -136,3 +136,17 @@ its host, usually the owner of the texture folder. The planner gives all nodes e
 - Background work has fixed rates, by the number of cores. A pace that follows a node's queueing delay was not built, since removing work was enough.
 - The frames were a two-hundredth of full size, because the stand-in store is one machine. So the write path was lightly loaded.
 - When 54 nodes exit, 430,000 connections close within about 3 s, and that shows in the p99 of those seconds.
+
+## Details as of 0.6.0
+
+**Handoff.** The planner declares the next segment. While the old owner serves, the new one loads the shard's runs from
+it, and copies a large overlay and a large table of leases ahead. The old owner then holds new changes back until those in flight are visible, stops
+for good, and sends its overlay and its holder sets, or what has changed in them, and the end of its log. The new owner commits a start record and serves. No bucket request and no
+payload is in the pause. If a client is slow to confirm a revocation, the old owner carries on and tries again.
+
+**Pacing a resize.** Clients connect to a joining node ahead, and their contacts travel with the shard, so a handoff need tell them nothing. The node takes no shards
+until that wave has passed and half of them have got through, or for 15 s. Shards move once the last of a wave of nodes is ready, so each moves once.
+When a third of the nodes or more leave, each flushes its shards for up to 20 s before it hands them off, which spares the links of those that stay. Each client turns to new cache nodes at a
+random moment within 10 s, and keeps to leaving ones until they go, or for 30 to 40 s. A new cache node borrows the blocks of a small read
+from the previous one, and takes the whole chunk later. Such copies, and a drain's flushes, have a limited rate, which gives way to [a drain's deadline](drain-deadline.md).
+

@@ -38,3 +38,15 @@ With real processes, six nodes, one restarted and a zone killed a second later f
   If the owner is in the third zone it knows, and nothing waits.
 - A segment that is declared for a handoff and has not begun, if its owner's zone dies before it does. Sealing these at every
   restart would turn clean handoffs into takeovers.
+
+## Details as of 0.6.0
+
+**Old and empty disks.** An empty disk is a new volume. An old one cannot be told from a good one, so a restarted
+replica vouches for where the log ends only if its disk reaches the **receipts** that its last process left in shared memory. After a reboot it may only supply records. Each of the other two then learns whether it has all
+that can have been committed, and if so vouches alone. If none can vouch, as after a power cut, a second segment follows the takeover
+and skips 2^26 positions, so that no inode number or version is given out twice even if two disks went back.
+A client that has seen one of those positions committed proves that they did, and the shard then waits for a salvage.
+
+**Damaged disks.** A damaged record keeps its place in its segment, and is fetched again from another replica. A proof file, written after each sync and before its answers, tells damage from a torn write. Damage that hides what was there is remembered
+on the volume. If two volumes of a segment are lost or damaged in that way, and no replica vouches, the shard waits for a salvage.
+So it does if the log ends before what the watermarks in the bucket show as committed, which a takeover reads first if no replica vouches.

@@ -80,3 +80,16 @@ A lone sync took about 190 µs of the 7.5 KB commit. With 64 writers, 96% of the
   treats the replica as restarted without the record, so it waits for the third, which may have committed it. If that one
   is declared lost, the record is dropped although it may have been acknowledged: two of its copies have then failed.
 - With two of a segment's volumes lost, the shard waits for ever. There is no way yet for an operator to accept the loss.
+
+## Details as of 0.6.0
+
+A record is committed once two zones have synced it. The owner's lease comes from the same replicas: each append or
+heartbeat that two zones accept extends it to 3 s from when it was sent. Heartbeats and their answers carry 10 KiB while records are on their way, and a replica whose disk has hung for 3 s
+answers none, so a node that could take no record counts as cut off. The owner checks the lease after it reads and
+before it replies, and never gives a client a lease that outlasts its own. Writes are safe with any clock. Leased reads
+assume that `CLOCK_BOOTTIME` keeps counting through a pause, at a rate within 3% of other machines'.
+
+**Takeover.** When an owner has been silent for 1.75 s, or its machine refuses a connection, the new one seals every unclosed segment, copies the records that are not known
+to be committed, commits its start record, replays the record headers since the last checkpoint, and waits out
+the longest lease that a replica has promised. A digest in the checkpoint lets it serve before it has read any run. Clients keep their cached data, and fetch attributes again.
+A takeover also replaces a segment whose commits wait for a replica that is far behind. An owner that outlives both other replicas hands its log to its own, which then [vouches alone](living-owner.md).

@@ -85,3 +85,44 @@ In seed 405010 a killed client's call was timed until its process had closed, 6 
 
 ## How far it has run
 With all five cures in, 8,430 of the seeds 1 to 10,000 were run, and all passed.
+
+## Details as of 0.6.0
+
+The seeds of `simulation.Seeds` add the following to their storms of faults.
+
+| Share of seeds | What they add |
+| --- | --- |
+| a half | The bucket answers SlowDown at any rate, a process is killed, or a second node crashes during a takeover. |
+| a third | Artists rearrange a project that soon reaches its quota, with the audit log on. |
+| a quarter | A fault strikes a group: joiners behind a firewall, nodes that are cut off together, or a zone's disks or packets. |
+| a quarter | Spot nodes join, and all vanish at the end. |
+| a quarter | Nodes fail while the bucket is down. |
+| a quarter | The bucket goes down in a resize, or ahead of a one-way cut, or only for each zone's watcher. |
+| a quarter | Two zones' disks are at last damaged or put back. A file may then be refused, but is never missing or wrong. |
+| an eighth | The journals fill with records far larger than their requests. |
+| a sixteenth | The bucket or many disks fail their reads while nodes flush. |
+
+A seed has no mounts, up to 18 nodes and up to 64 shards. Two seeds in five make batches, packs, pages and tables tiny, and `simulation.SeedsReachEveryLimit` fails if
+one of those limits is never reached. Each seed ends with `fsck`. The ordinary tests run a sample.
+
+Half of the seeds take, compare and delete snapshots through their faults, as `shoal check snapshots` does on real processes. Each snapshot must show one scripted folder exactly as it was at some moment of its command,
+must have no half of a rename anywhere, and must read the same at the end. A third of those seeds also make backups, and most of them restore the last.
+
+A seed that runs for 20 minutes of virtual time beyond its idle spell, or whose cluster takes two to close, ends the process with every goroutine's stack.
+
+### Disasters
+
+A seed destroys disks in two or three zones under load, salvages through a bucket that damages a fifth of its replies, and does both again.
+It has up to 9 nodes and 6 shards. From seed 1,000,000 on, its operator also stops, drains and restores backups while machines come back unasked. From seed 4,000,000 on, snapshots are taken instead, and each must afterwards read the same, unless it had not been flushed and is listed as incomplete or gone. From seed 9,000,000 on, the disks go while dormant successors serve.
+The time that a salvage gives must always be true. It must also be within 5 s of the oldest lost change, or of
+the beginning of a cut that had just ended, unless the disaster came within 2 s of a start, or took the watermarks. Seeds with publishers check only that it is true, since their changes hide each other.
+
+### Clones, removals and repairs
+
+A seed clones a tree three times while files and folders keep moving in it, and removes each clone while a folder is moved out. Nodes are killed, paused, cut off, added and drained meanwhile.
+Each clone must have every file, the folder must stay whole, and a repair must find nothing to do. Every third seed also calls a removal off, loses all journals and salvages.
+
+### Imports and exports
+
+A seed changes two small trees at random, and makes seven runs between them. It draws lists, exclusions, shares, kills, errors of the source and moves in it.
+After each run a model that shares no code with the product judges the first three rules. It judges the third also as each file gets its name. The seeds run as root and have no ACLs. CI runs ten.

@@ -113,3 +113,15 @@ No past row was left in the second case. Each snapshot turns a few overwrites in
 Rewriting sooner would multiply what snapshots keep, so we left that.
 
 In those runs unflushed bytes also grew 207 s old, since a chunk's versions are flushed one after the other. Each snapshot now brings a flush forward by a second. The first case ran with that, and its oldest bytes were 46 s old while the job wrote.
+
+## Details as of 0.6.0
+
+A snapshot is a **mark** in each shard's log. A node declares an attempt in the configuration, has every shard pause and say where its log ends, and then has each log the mark, but only at that end (`server/cut`).
+If all succeed, the logs stood still at one instant. A transaction is in the snapshot if its decision precedes its coordinator's mark, so a participant that finishes it later stores its rows with the mark.
+
+A record that replaces a row from before the newest mark keeps it as a **past row** in the shard's ordinary store. Handoffs, takeovers and checkpoints therefore carry snapshots unawares.
+An index lists past rows by position, and both deletion and `diff` walk that.
+
+A base or a layer that a past row or a clone needs becomes a **piece**, which is one row with its location and a count of users. Compaction moves it by changing that row.
+A past chunk can still need the journal. The flush stores a chunk's versions oldest first, and puts each under all the later ones. A clone is born on its source's shard, so every count changes in one log.
+If its source keeps changing, it reads from a **private mark** of that shard alone, which is removed afterwards.

@@ -36,3 +36,13 @@ A renewal reads the latest state and waits for no hidden change, since those are
 off, paused or dead, and plays it again without the rule. In every seed the clients also raise counters in copies of one page.
 Without the recall before a change, or the wait for the holder, 10 of 10 seeds failed. Without the fence on write-backs only 3 of 100 did,
 since few cuts are long enough. `TestTheHoldersChecksCanFail` therefore runs the same clients through long cuts.
+
+## Details as of 0.6.0
+
+**A write lease** is the sole right to a file's bytes, which a mount needs before programs can store through a mapping. The grant is in the inode, and revokes
+all other leases on the bytes. Another client's read or change of them first recalls it, and waits for its close to commit. So does a change of its modification time. `stat`, a plain `chmod` and changes of
+names do not. The holder closes it after writing its pages back, or the owner does after 3 s of silence. A write-back names its grant, and is refused only after the close.
+If the silent holder had an exclusive lock, the close marks the file's locks as spoilt, and their holders may not map it for writing. A mount also holds the lease
+through a punch, and any client through a long append.
+
+**A running program** has a lease of its own. Whoever opens the file for writing has that revoked, and gets ETXTBSY if a mount takes it again. Writers have a lease that a start revokes in the same way (`frontend/mount/programs.go`).

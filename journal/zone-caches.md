@@ -63,3 +63,15 @@ A node now asks the owner before it refers a long read. A tile is still referred
 A flush leaves its chunks in the owner's zone, so a frame that is first read just afterwards crosses two times in three. The bucket would be cheaper, but takes 50 to 200 ms.
 A chunk that has both a base and later changes, or that is a clone's, is put together by its owner for a reader who waits, and crosses whole.
 A default night on 32 cores has 1 GiB of textures and 512 MiB of cache in a zone, and about a quarter of its bytes crossed.
+
+## Details as of 0.6.0
+
+**Zones.** A node that lacks a chunk refers its reader to the other zones' holders. If the chunk is read again, the node copies it from the bucket, which costs less than
+crossing a zone. Such copies have a budget, so a hot set that outgrows one zone stays spread over all three (`proto/cache/zones.go`). A cold tile does not wait
+behind whole chunks, but fetches its own blocks too (`overtake.go`). Nodes keep **hot lists** in the bucket, and load their part of those when they join, or when
+their zone has shrunk by half, though not while shards move (`warmer.go`). Loading pauses while shards move.
+
+A file's contents have a lease of their own, so its readers carry on while it is renamed or unlinked. A file that keeps
+changing gets no lease, and the client reads it from the owner. The first two readers of a file
+that is not yet flushed also go past the caches (`server/shard/fresh.go`). The owner sends those readers, and cache nodes, to the log's replica in their own zone,
+and tells that replica which records to read (`near.go`). If the replica fails, the owner sends the bytes itself.

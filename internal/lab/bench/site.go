@@ -41,7 +41,7 @@ type siteFlags struct {
 func (f *siteFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.mountPoints, "mount", nil, "run on these `folders`, which all show the same tree, of any file system")
 	// --sync makes another file system promise what Shoal does for each write. It gains no speed, and is off because renderers do not ask for it.
-	// Turn it on to compare like with like: docs/internals/performance.md has MooseFS's figures both ways. See journal/write-path.md.
+	// Turn it on to compare like with like: journal/figures-of-0.4.0.md has MooseFS's figures both ways. See journal/write-path.md.
 	flags.BoolVar(&f.sync, "sync", false, "on mounts, open every file for writing with O_SYNC")
 	flags.IntVar(&f.clients, "clients", 0, "run on this many Go clients, instead of mounts")
 	flags.Var(&f.clientCache, "client-cache", "each Go client's cache (default: a share of a quarter of the memory)")
