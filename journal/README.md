@@ -103,6 +103,8 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Slowing down only while that helps](slowdown.md). What if a store refuses a share of the requests at any rate?
 - [Changes that wait for a checkpoint](full-overlays.md). Why did one seed in 200 stall changes for over 10 s?
 - [Storage classes](storage-classes.md). How do cold bytes get the price of cold storage?
+- [A month's bill for 2 PB](monthly-bill.md). Where do the figures of the bill come from?
+- [Which level added which stored field](fields-by-level.md). From when can each field of old data be relied on?
 - [When an unlinked file goes](purging.md). How do an unlinked file's two minutes pass while its shard keeps moving?
 - [The S3 client and its stand-in](bucket-stand-in.md). What do we assume of S3, and what do the tests run against?
 - [What a command asks of a store](store-refusals.md). Which commands probe a store, and which of its answers are final?
@@ -118,6 +120,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 
 - [The kernel's caches under leases](kernel-caches.md). How can a mount that may freeze let the kernel cache?
 - [Direct reads, and pages only under leases](direct-reads.md). Why do reads go past the page cache?
+- [Where the kernel limits a mount](kernel-limits.md). What can no FUSE file system prevent, and where in Linux is the cause?
 - [Which shared mappings to allow](mappings.md). Why are writable shared mappings off by default?
 - [Immutable files and trees](immutable.md). When may the kernel answer without asking the mount?
 - [Trimming a request, and the first touch](mount-requests.md). Why did the mounts use more processor time than all the nodes?

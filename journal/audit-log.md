@@ -33,3 +33,11 @@ After `shoal rm` of 105,964 inodes, a search for one folder's 304 events took 3.
 
 Seed 21 of the simulator never ended in 7 of 31 runs. A closing node waited for its shipment of events, which waited for an update of a shard past that update's timeout. The shards close only later.
 A shipment now stops waiting when its context ends, and the events of a late shard stay there for the next one.
+
+## Details as of 0.6.0
+
+A change of rights to a file with several names shows one that it had then or got later. A crash loses about a second of a node's commands.
+
+A search that finds nothing says from when it looked, and whether the log was off for part of that time. If a shard gives no answer in 15 s, it goes on without whole paths, and says so.
+
+A search reads all that was stored from `--since` until now, up to three times, and again if something in its paths moves meanwhile. It refuses to print more than a million events.

@@ -49,3 +49,7 @@ A lead of a fifth or less first doubled the GETs of a texture that fits. Tiles w
 hit rate lagged just when it mattered. They now count as hits.
 
 A read at a chunk's start always fetches it whole, since it may be a small file or begin a sequence. So a scan of files' headers still fetches 4 MiB of each.
+
+## Details as of 0.6.0
+
+A full cache keeps a fifth of its room for what was just written, and a cache disk keeps half for metadata. Other data uses what those leave.

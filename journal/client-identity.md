@@ -33,3 +33,7 @@ Reads are still checked only on the client's machine.
 
 `--metrics-listen` and `--debug-listen` ask for no credential, so that an ordinary monitor or profiler can use them. That is why a process opens neither unless it is told to.
 They are two flags so that a site can open the first alone: a profile costs processor time, and shows the process's stacks. No other design was tried.
+
+## Details as of 0.6.0
+
+`revoke` counts a node that runs and does not answer as using the credential, unless the file that is named is no node's. `issue` never replaces a file, and refuses one that is noted as revoked beside the authority. `evict --undo` fails for one client of an evicted host.

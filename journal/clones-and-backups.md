@@ -76,3 +76,12 @@ Later single runs used the same cluster, with the jobs inside it. The shot had 1
 A snapshot keeps no past rows of the queue of adoption. So a tree that was restored from such a moment had a project with half its files uncounted, and nothing left to count them. We first only documented `fsck --repair`,
 until a seed of the simulator restored such a backup and failed. Keeping past rows for the queue would be exact, but would burden every adoption. Queueing every project's folders at each restore would walk the whole tree.
 Now a mark records whether its shard's queue had anything, and only such shards queue their projects' folders again.
+
+## Details as of 0.6.0
+
+A cold read of a clone goes through its shard's owner, and not straight to the bucket.
+
+- Each object's checksums are verified as it is read, and the store verifies another as it is written. If the tree's own bucket is damaged, the command names the objects and makes no backup.
+  `--verify` also reads back what earlier backups have sent, and replaces what is damaged. A damaged pack never replaces another.
+- A second backup of one snapshot replaces the first. If an upgrade has been finalized in between, both stay, since the previous release can run only the first. `--keep` counts both. `--verify` then fails if the first lacks an object or has damaged metadata.
+- A snapshot from between a salvage and its `shoal fsck --repair` is refused, since a backup lacks what the repair needs. So is one of which a salvage has found no record in the configuration or the watermarks.

@@ -49,3 +49,14 @@ A mount passed its `--max-memory` because the kernel keeps every inode that a wa
 kernel, but it takes the folder's lock, detaches what is mounted there, and makes an open file look deleted. `FUSE_NOTIFY_PRUNE` drops only what nothing uses, so we
 took it, although it needs Linux 6.18. Victims are drawn at random: the mount does not see the kernel's hits, so it cannot know which are hot. On any kernel the collector's limit now
 rises with what cannot be freed, since that was what burned a core.
+
+## Details as of 0.6.0
+
+A node divides its heap as follows. What is left is for writes and packs on their way, and for garbage.
+
+| | Share | Of 8 GiB |
+| --- | --- | --- |
+| file data | a sixth of the heap, or `--cache-memory` | 1.2 GiB |
+| metadata | a quarter of the rest | 1.5 GiB |
+| leases | an eighth of the rest | 8.7 million |
+| metadata that awaits a checkpoint; packs under way; merges of runs; chunks on their way to other nodes | an eighth of the rest for each, up to 1 GiB, 324 MiB, 192 MiB and 256 MiB | 750 MiB for the first |

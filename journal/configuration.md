@@ -82,3 +82,7 @@ keeps to 48 MiB, so that the whole can be sent in one frame. The reader takes fa
 Going through the other bounds at 20,000 clients, 300 nodes and 5 billion files found three more. The 65,536th revoked credential
 was stored, but no routing table could carry it. The list of lost volumes grew until it could not be read. And a shard's audit was
 one reply, which about a million folders would overflow, so it now comes in pages. The fullest table of leases stays under half a frame.
+
+## Details as of 0.6.0
+
+A clean stop adds at most about 1 KiB for each shard to the configuration. It remembers the last 16,384 lost volumes, and any older one that a shard still names.

@@ -50,3 +50,7 @@ These changes were measured only together, with one run each of `shoal bench ren
 | 300 clients, 12 -> 90, 5 a second, which fills the core: after | all | 3.8 s |
 
 A turn first covered the TCP connection too. Dials to a lost zone would then have held up all others, so it now begins after that. A node that accepts and hangs still holds one for 250 ms.
+
+## Details as of 0.6.0
+
+Each client needs two file descriptors on each of the first twelve nodes, and on any other that it uses.

@@ -76,3 +76,11 @@ client's creates spreads an unpacked archive until its client has proved fast. O
 - A client that makes empty placeholders, closes them and fills them later is taken to make small files.
 - Up to 8 large files made together, or 2 a second, share one shard, however large they grow.
 - Shards are drawn at random, so some journals get more than others, and the fullest sets the burst's end.
+
+## Details as of 0.6.0
+
+A file is born on its folder's shard. Past 8 new files at once, or 2 a second, the rest go to random shards, unless
+their client has been making only small files there, or is alone there and closes each file before it makes the next. Nothing needs setting. The journal has
+the alternatives, and the cases that this misjudges.
+
+A client that has lately written a file of 4 MiB or more has its next files born on another node, if the folder's node commits much more slowly than most.

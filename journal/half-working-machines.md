@@ -90,3 +90,17 @@ though a further one that cannot flush still gives up its shards. All of this is
 
 A client that cannot reach a node tunnels its TLS connection through another, which reports that (`proto/route/detour.go`). A read of a disk is given up after 0.5 s
 for another source (`stall`). A client that keeps changes waiting gets no leases for a while, except those that its kernel needs (`proto/lease/slow.go`).
+
+These rules decide when a node is relieved of its work.
+
+- **What is slow:** 8 times the median node, and over 25 ms: 10 ms between nodes, or 250 ms for a cache disk. A node that is asked for more than the median one may be slower in proportion. One that moves clearly more bytes is compared only with those that move as many, unless it takes 750 ms. When all are slow, none is relieved.
+- **How soon:** Within about 15 s. A disk that hangs or a link that loses large packets is noticed within 4 s, a node that workers cannot reach within 10 s, and stalled requests to the bucket within 20 to 40 s.
+- **The bucket:** A node fails if it cannot store an object and read it back, though others can. It also fails if its GETs or PUTs of some size keep failing, are throttled or get no answer while another node passes that size, or if its small PUTs all take over 1 s while those of others are quick. A node that cannot reach the bucket hands off its shards within about 6 s, if nodes in two zones can.
+- **Coming back:** By itself, after 15 s of good probes. It stays out for at least 20 s, which doubles with each relapse up to 43 minutes. A restart wipes the record.
+- **Limits:** At most a third of the nodes are relieved, and service always keeps two zones. If a zone has no sound node, a relieved one keeps its third copies. A further node that cannot store gives up its shards while half of the nodes can, or in a stop while any can. A node whose journal hangs, or that carries no large packets, counts as cut off however many are out.
+- **Whose word counts:** A worker's, if its credential may write, and if it finds the node 8 times as slow as two others.
+
+`shoal status` names a node whose small requests to the bucket take from 250 ms to 1 s, or whose link loses a twentieth of its packets. Such a node keeps its work, so drain it if that lasts.
+A stall of large requests is not noticed on a route where those of a quarter of the size take over 1.25 s.
+
+A worker that has held writers up for 3.5 s caches nothing of that node's for a minute, and for longer each time. It keeps the leases on the sizes and pages of files that it opens, so changes to those still wait for it.

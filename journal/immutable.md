@@ -37,3 +37,8 @@ From then on its handles count in none of the mount's caches, which take the fil
 - The mount asks the kernel to forget each file that has had no look-up for a while, to learn which are held. That would have been every file of an immutable tree, with its pages.
 - The stored position was first a single number. After a salvage it passes every lost position, so attributes that a mount still had from before would have counted as final.
   It is now a range that begins at the salvage, and the inodes that are still immutable show that position.
+
+## Details as of 0.6.0
+
+- A file that has another name outside the tree is immutable under that name too, even after the tree is removed. That name can be moved, which leaves the ctime alone, or removed.
+- The command refuses a tree in which a clone or a removal is at work, or has left its hidden name. If a job begins just after the check, the command stops at that folder, so run it again afterwards.

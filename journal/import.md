@@ -95,3 +95,21 @@ A file is also read only once the clock's tick of its last change is over. Neith
 
 Four parallel writes of 1 MiB got EDQUOT under a quota of 5 MiB. A write is charged for its chunk up to its own end, so they had asked the bank for 1, 2, 3 and 4 MiB. A refusal then counted although the others had
 meanwhile made the need smaller. It now counts only while the need is as large.
+
+## Details as of 0.6.0
+
+These are the ranges of three runs, with six nodes, their bucket and the command on one machine of 32 cores and one disk.
+The tree has 1.1 million entries, which are copies of the folders, links and files of up to 16 KiB of a Debian system and a Go module cache. The source was in memory. The repeat was timed without the comparison of bytes that a tmpfs or a fresh file gets.
+
+| Import | Rate |
+| --- | --- |
+| The tree, in entries a second | 18,600 to 20,100 |
+| A repeat with nothing changed | 187,000 to 193,000 |
+| 100 frames of 15 MiB, in MiB/s | 222 to 327 |
+
+Every byte goes to three journals, so the nodes together take at most a third of what their journals can write. With journals held to 50 MiB/s, six imports of 40 frames reached 62% to 79% of that, with six nodes on three cores of a busy machine.
+
+While other clients write, an import keeps only as many changes under way as the cluster takes without a queue. It goes back to full speed a few seconds after they stop.
+To hold an import or an export back further, use `shoal slow` on its host.
+
+An export reads each folder's files in the order in which they were made, which is that of their packs.

@@ -57,3 +57,10 @@ A queue of files that are renamed and rewritten would also leave one without a p
 
 `testkit/simulation/jobs` keeps files and folders moving, exchanging and passing through temporary folders during clones, removals and repairs, with kills, pauses, cuts, resizes and salvages.
 Seeds 1 to 2,000 passed before the fixes landed, and 2,001 to 4,000 after. Without the catch-up, the very first seed lacked a file.
+
+## Details as of 0.6.0
+
+- No name in the clone has what was done to a file or a folder after it had lost that name. If a rename has put another in its place, the clone has one of the two.
+- A subfolder that is removed or moved out meanwhile is either whole or left out. One that is renamed or gets a new owner or ACL while it is being cloned is cloned again.
+- A folder whose mode changes while it is being cloned gives its group and others only what both modes gave.
+- The command fails if the source or a folder above it is moved or removed, if the source gets a new owner or ACL, or if the job cannot keep up with the renames. It can also fail if a file with hard links changes, and gains or loses a name as well.

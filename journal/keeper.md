@@ -75,3 +75,16 @@ receipt with its change's ticket. A ledger there has the client's identity, and 
 If the child is late to renew, the keeper drops the pages of open files. If it dies, stands still or stays late for 30 s, the keeper also kills it and starts a successor. That goes on as the same client, with no leases, and replays
 the requests under their first tickets. It confirms no revocation until the kernel has nothing left from before. An upgrade takes the same path.
 So does the death of the keeper under systemd, which stores its descriptors and hands them to the next.
+
+A mount is two processes. The first, its keeper, holds the connection to the kernel. Its child serves. If the child dies, the keeper starts another, which
+answers the calls that were under way, each once. Open files, locks, mappings, working folders and bind mounts stay as they are. Only the cache is lost.
+A child that stands still is replaced too: before its leases on open files run out, and within 5 s in any case. For one that is late but still runs, the keeper
+drops the kernel's pages, and gives it 30 s.
+
+Under systemd, root's `mount` and `shoal mount --detach` run the keeper as a service named `shoal-mount-` and some letters, unless they are run in other namespaces than systemd's.
+For that service and for `shoal-mount.service`, systemd holds the connection too. If the keeper is killed, with or without its child, a new one takes over at once in the same way.
+A frozen keeper is replaced after 10 s. If the connection is aborted, the service mounts anew over the dead mount, and files must be opened anew.
+
+Otherwise, if the keeper is killed, the child saves the stores of mappings, drops the kernel's pages and exits. The dead mount stays, so programs get ENOTCONN and never
+
+`shoal mount` exits with 0 after `umount` or SIGTERM, and with 1 if the kernel's connection is aborted.

@@ -37,3 +37,9 @@ case, one page in each flush, uploads 3.5 times its bytes in packs. Merging all 
 ## What it costs
 A cache node gets a layered chunk from its owner, who may need 33 GETs for it, eight at a time. Nothing flattens a chunk that is no longer
 written, so a file that was appended to slowly stays that way. A round still takes 64 large chunks, however little of each is dirty, so packs of layers are small.
+
+## Details as of 0.6.0
+
+If at most a quarter of a 4 MiB chunk has changed, and the chunk has 128 KiB or more, the flush stores only that part, as a **layer**. So an overwrite uploads about what it
+changed, and a sparse file stores about what it holds. A chunk is written afresh once it would store over twice what it shows,
+as after overwrites, a truncation or a punched hole. A cold read of it takes up to 33 GETs.

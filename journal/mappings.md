@@ -81,3 +81,7 @@ the choice is made for each inode, and must only stay the same while the inode i
 `fsx -N 20000` of xfstests passed in four ways under Linux 6.18: with `-R -W` by default; unchanged with `--writable-mappings`; and by default with its mapped reads changed to use a second, read-only descriptor, on the same mount and on another.
 In emulated guests with Debian's kernels, 6.12 allowed read-only shared mappings and kept them fresh through a crash and a restart, also for a plain user and through overlayfs. 6.1 refused them and said so.
 Linux 6.9 to 6.11, SELinux, and OpenVDB itself were not tried.
+
+## Details as of 0.6.0
+
+Under `--max-memory`, dirty pages are held to an eighth of the limit, which needs root and Linux 6.2.

@@ -43,3 +43,18 @@ Every write and delete in the bucket was then traced back to the reads that it r
 The other requests to the bucket that several callers share are a takeover's reading of the watermarks, the reading of the configuration before deletes, the recording of a life, and the loading of a run's block. Each has a timeout for every try. Between processes, a dial and a relayed heartbeat have timeouts too. Merged look-ups, merged reads and a cache node's fetches rest on the transport's own detection of silence; they were read, and not tested again.
 
 **Tests.** `s3bucket.TestALostRequestForKeysIsRepeatedBeforeTheyEnd` and `TestKeysStayInUseUntilTheyEndOrOthersAreFound`.
+
+## Details as of 0.6.0
+
+| The store | Shoal |
+| --- | --- |
+| throttles, times out or is down | retries for as long as it takes. Programs wait, and get no error |
+| takes a body too slowly, or answers it late while it answers small requests | gives the next try twice the time, up to 20 minutes |
+| is behind a proxy that answers with a page of its own | counts that as no answer. A PUT needs an ETag, no body and no checksum but its own; a GET needs an ETag; a listing needs its name, prefix and end mark |
+| refuses one node's keys, and takes another's | has programs wait, or read through other nodes, until that node is relieved |
+| refuses every node's keys | gives up on a request after about 4 s. A read that needs it gives EIO, `shoal flush` fails with the cause, and flushing keeps trying |
+| fails every read of one object | has the programs that need it wait. Flushes, merges and compaction go on without it, and `fsck` names its files after 30 s. Nothing is overwritten unread. Without the list of clients, removed files that are older than their shard's owner stay for up to a day. Without the watermarks, shards wait after a power cut, and `status` says so: if the object is gone for good, delete it |
+| refuses to delete one object | deletes the others, and keeps trying that one |
+| lets idle connections die in silence | drops them all once a request has waited 1 s |
+| sends damaged bytes | asks again, up to four times in all |
+| has an object that is missing or too short | treats it as damage, for as long as that lasts |

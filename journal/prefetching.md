@@ -36,3 +36,15 @@ We first followed only a listing's first page. `stat` through a real folder of 1
 [Tiering](figures-of-earlier-releases.md#tiering) has the times and the extra bytes. A job that reads a tenth of a library fetches all of it, up to 64 MiB, sources and bytecode alike.
 Unrelated jobs that read cold files under one ancestor look related, and only the node's allowance bounds that. A folder with over 64 MiB of small files, or over 8,192 entries,
 is fetched only that far. Small packs are not merged, so a folder that was written over many flushes takes a GET for each.
+
+## Details as of 0.6.0
+
+| After | They fetch |
+| --- | --- |
+| a miss in a run of metadata | the 256 KiB around it, and at a second miss the whole run |
+| a listing, on a shard that needed the bucket in the last minute | the metadata below that folder, for up to 256 folders and scattered files |
+| two cold reads of small files within 5 s, under different entries of a folder and at most three levels down | up to 64 MiB of the small files in and below that folder |
+
+A small file has up to 512 KiB, and a flush keeps those of one folder together. Those that 0.1.0 wrote start no such fetch, but come several to a GET
+when they are read in the order of their pack. Each node fetches at most 64 MiB a second unasked, and nothing while the store throttles it.
+`shoal_bucket_prefetch_bytes_total` counts those bytes.

@@ -93,3 +93,14 @@ transaction tags the path to it, and otherwise the move gives EXDEV. The adoptio
 
 **Confinement.** For a project's credential, the transport finds every inode in a request by its type, and asks whether it is in the project (`base/wire/confine.go`). A node remembers a yes while the project lasts, and asks every 2 s whether it still does. A file with names in two projects passes to the second only that long after the first has ended.
 A method that does not say how it is confined is refused.
+
+### Usage, and files with several names
+
+A tree from before level 4 is counted in the background. That reads each inode once, and rewrites none. `shoal status` says how many shards are still counting.
+In a tree from before level 5, after a salvage or a restore, and for a file with over 1,024 names, the cluster searches its folders for files that have lost their last name in a project. Such a file stays in the project until that search ends. If you make a project again that a salvage has undone, and a node fails just then, run `shoal fsck --repair`.
+
+- Projects cannot be nested, and the root cannot be one. A tree can have 1,024. If an outer and an inner one are made at the same moment, one of the commands is refused. If a project is moved into the folder just then, either the move or the command is refused.
+- A file that also has a name outside the folder joins the project, unless it is in another already. It then joins a few seconds after it has left that one. The command says how many files had several names.
+- Such a file leaves the project with its last name there. The project's credentials then get ESTALE for it, even through an open descriptor. Until then, each of their requests for it takes one more round trip among the nodes.
+
+A removed file's growth counts until the last close on its worker, or for two minutes after that worker's death. In the metrics, the path of a project that was moved may be a minute old.

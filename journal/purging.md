@@ -58,3 +58,13 @@ and waits for credit. While a report cannot be recorded the orphans' clock stand
 message. Those minutes are counted in the log, and only while the shard is served. Its contacts tell one node that a client is there, and that node tells the rest (`proto/lease/attendance.go`).
 If one falls silent instead, the unlinked files that it may have open stay for a day, within a bound on space (`proto/lease/absence.go`). A new owner after a takeover does not know
 which those are, so it keeps all that were made before the silence (`proto/lease/untold.go`). The bucket has a list of the clients, in case every node restarts meanwhile.
+
+A pack is deleted once no chunk is in it. While a shard's dead bytes are over an eighth of its live ones, it rewrites its
+emptiest packs. It puts that off while a journal is over 65%, or while its node is busy flushing. For a minute after a deletion, it spares packs that are under ten minutes old.
+An unlinked file's bytes
+count as live until it is purged. A new owner deletes what earlier owners left behind.
+
+A removed file is purged about two minutes after it was last open. If it has had names on other shards, it also waits until their removal is in the bucket. If a rename replaced it, it waits until the new file is there. It stays for a day if a client that had read it or had it open has fallen silent, as a dead worker has, or cannot get its list of open files through.
+Each shard keeps such files up to 16 GiB, or a sixteenth of its live bytes if that is more, counting each as at least 1 MiB. Further ones are purged as usual, unless the client had told that owner that they were open.
+After a failover, or with a full table of leases, an owner needs 45 s to learn again what each client has open. For a client that is silent then, or has been
+for less than a day, it keeps every removed file that was made before that moment, within half of that space.

@@ -71,3 +71,8 @@ A stream's reader waits about 0.4 ms for the kernel to copy each MiB, and 3 to 1
 owner reads, sums and encrypts a whole MiB before the mount can decrypt, check and pass it on, while writers use the same disk and cores.
 
 Not built: larger fetches for tiles, which would multiply what thousands of clients pull from large textures; small files sent with their look-up.
+
+## Details as of 0.6.0
+
+A sequential reader fetches up to 256 MiB ahead. If the file is larger than the client's cache, the reader drops what is
+behind it, and may use three quarters of that cache. Otherwise it uses a third. A slow GET is sent a second time.

@@ -97,3 +97,30 @@ At first a disaster within 2 s of any outage was not judged for closeness, which
 Before a disaster the operator may stop the cluster or drain nodes and discard their disks, or restore a backup, whose objects are copied in any order. Machines reboot unasked throughout, and none may join.
 A third of the cuts are of the planner, and the watermarks may be deleted with the configuration. The first 160 seeds of that found a salvage that shut out the mounts of a life without a checkpoint ([O27](bugs/O27-salvage-with-no-lineage.md)).
 They also found that the simulator seeded a salvage as it did a node, so that both minted one id for two lives. Seeds 940,001 to 942,000 then passed.
+
+## Details as of 0.6.0
+
+- **A later removal of a file:** May be undone. The file is listed if it has lost bytes. If the salvage cannot search every shard's names in two minutes, it treats every removed file so, and lists it by its inode's number.
+- **A later rename over a file:** May be kept though the new file's bytes are lost. That file is listed. `fsck --repair` gives the name back to the newest older file that is whole, which is not purged until its successor is in the bucket. A file that was renamed to a free name, or exchanged, has no such cover.
+- **A file that a job has open for writing:** Further changes through that descriptor or its mappings fail with EIO, since earlier ones may be lost. So do `fsync` and `close`. Until the shard is served again, `fsync` waits, and so does `close` in a process that may have changed the file. If it is `O_RDWR`, other jobs' mappings of the file on that worker fail too, until it is closed. End the job, and run it again.
+- **A file that has lost writes:** Any rename, exchange or link of it fails with EIO until it is written again. `truncate -s +0 FILE` accepts it as it is. If the writes left no trace, that holds for their writer at once, and for other workers once the writer has reached the shard.
+- **A file that was open for writing in the last state that is kept:** It is refused in the same way, since later writes may be lost. That ends when its writer reaches the shard and has lost nothing. It stays for a whole file whose writer had died, or was a Go program that exited without closing its `FS`.
+- **A file that a job has open for reading:** Reads through that descriptor fail with EIO if the salvage has undone a write to the file. A new `open` reads what is left. Until the older descriptors on its worker are closed, it cannot map or run that file or use `sendfile`, since they would share its pages.
+
+Where an undone write had lengthened the file, it is cut back, unless nothing would be left. Elsewhere the file has its earlier bytes again, or
+zeros if it had none. A 4 MiB chunk that is left with nothing at all gives EIO, unless it was a hole in the file before. So does each that has lost a write in an open file without a name, if the salvage could search every shard.
+
+The time is by the nodes' clocks. It comes from **watermarks**: every 2 s one node stores how far each shard's log has come. So it is within 5 s of
+the oldest lost change. It is earlier, by as much as the outage, if the bucket was down then or the shard had only just got an owner.
+
+If the disks were lost just as a shard was being taken over, the new owner may have replaced the old one's last records. The salvage then gives up those that it does not know to be committed, which are usually the last seconds' at most. The time allows for that.
+
+A salvage deletes nothing, and no object from before it is later taken for a stray. It reads an object again until it is sound, or has
+come four times alike. Inode numbers are not used again.
+It may be interrupted and repeated: the report is printed before any shard is back in service. Keep that report, since no later command gives its time again.
+
+If none of a shard's checkpoints can be read, that shard is left as it is and the others are salvaged. Put its objects back
+
+Never put an older version back. `revoke`, `evict` and `node drain` return only once the watermarks, or their spare, have a copy of their lists, so a new configuration has those too.
+If the watermarks are gone as well, the salvage cannot see whether nodes run, so end them all and add `--all-nodes-ended`. Drained names are then lost, and the nodes need empty journal folders. The objects under `history/` then say
+which credentials are revoked and which clients evicted, whether ACLs and the audit log are on, what the schedule of snapshots is, and which checkpoints were undone by a backup that an earlier release let you copy over the bucket.

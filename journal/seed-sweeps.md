@@ -61,7 +61,7 @@ So the test asks for more than its bucket can do. With the show audited beside t
 We then added the bucket's mean time for the second listing alone, as the part that was new. Two runs of two still failed, since the snapshots can take over 50 s by themselves, and the first listing is as much the test's own doing.
 Now the search comes last. Everything else must end within the two minutes, and only the search gets more: the mean time of two listings, by the count of the log's objects. That is nothing for a bucket with ordinary pages. The seed passed 3 runs of 3, with 27 to 74 s to spare.
 
-Seed 801848 did not settle within two minutes, in 3 of 4 runs. Four separate faults had struck one node, so it was kept out for 160 s, as [the reference](../docs/reference/operations.md) says. The cluster was healthy and balanced meanwhile.
+Seed 801848 did not settle within two minutes, in 3 of 4 runs. Four separate faults had struck one node, so it was kept out for 160 s, as [the reference](half-working-machines.md#details-as-of-060) says. The cluster was healthy and balanced meanwhile.
 So the test is wrong. With a wait for the rest of that time, the seed passed 3 runs of 3. But the reviewer saw that false strikes would then excuse themselves, so that was undone too. A right test must count the faults that each node has had.
 The simulator now does, for each boot. A fault can earn one strike, or two if it is the first, and one that has brought none by the next settling is forgotten. A node with no more strikes than that may return late, by as much as its exclusion exceeds the 80 s that fitted before. All else must have recovered within the two minutes.
 The seed had failed 5 of 11 runs just before, and then passed 8 of 8, of which at least five needed the longer wait. `simulation.TestOnlyStrikesThatFaultsHaveEarnedExcuseALongerWait` has the false strikes.

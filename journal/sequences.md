@@ -42,3 +42,8 @@ A flush in the middle of a write can leave a layer, which was not put into the c
 
 Six such frames of 30 MB played at 23 to 29 a second in four runs on four cores, with full caches, and no chunk came from the bucket. On a virtual machine of 32 cores they played at 19 and 22, and at 20 and 21 in 0.3.0.
 The aim was always 24. The mount's time goes on decrypting, clearing and copying the bytes.
+
+## Details as of 0.6.0
+
+A reader that goes through numbered files of 256 KiB or more, such as `shot.1001.exr`, is followed from file to file, forwards or backwards and in steps of up to ten.
+From the second file on, the nodes fetch ahead of it, by up to 24 files or 384 MiB.

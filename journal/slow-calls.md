@@ -24,3 +24,8 @@ The first report was full of relayed heartbeats, which wait 100 ms on purpose. A
 ## Left as it is
 The client's clock starts at its request to a node. Time in the kernel's folder lock, or in the mount before that request, shows only in the
 mount's histograms. Calls between nodes have no record of their own. A client can fill a node's list with false accounts, under its own name.
+
+## Details as of 0.6.0
+
+An end shows `-` if its account is missing. A node keeps only the calls that it took 50 ms over, and only the 16 slowest of every 10 s. A client passes
+its own on within a second, or on a large farm within a minute. The time before a call leaves the kernel or the mount is not counted.

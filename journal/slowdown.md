@@ -52,3 +52,11 @@ that writers waited for won one try in six. `TestWritersDoNotWaitBehindACrowdOfS
 | Any flush hurries | 160 | 21 | 17 | 60 |
 | Only a flush that frees 1 MiB or more does, which is kept | 80 | 7 | 0 | 28 |
 | Small flushes also rest for a second each meanwhile, which is not kept | 80 | 5 | 0 | 38 |
+
+## Details as of 0.6.0
+
+A node slows its requests down only while that helps. If it has halved its pace and is still refused, it takes that share of refusals, up to 60%, as not its own doing, and repeats such requests promptly for the next 30 s.
+Programs' reads are never slowed for less than a third of refusals, nor flushes for less than a fifth once a journal is 40% full or a shard's changes wait for its checkpoint. `shoal status` gives the share, and says whether requests are being held back.
+
+While the store throttles, deletes and flushes of under 1 MiB give way to the others, unless a command waits for them, or a drain has for 40 s. If it throttles the configuration too, as a limit on
+the whole bucket does, old segments are dropped or copied, and shards evened out, only once in 4 s. Takeovers and a drain's handoffs do not wait.

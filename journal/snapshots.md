@@ -125,3 +125,10 @@ An index lists past rows by position, and both deletion and `diff` walk that.
 A base or a layer that a past row or a clone needs becomes a **piece**, which is one row with its location and a count of users. Compaction moves it by changing that row.
 A past chunk can still need the journal. The flush stores a chunk's versions oldest first, and puts each under all the later ones. A clone is born on its source's shard, so every count changes in one log.
 If its source keeps changing, it reads from a **private mark** of that shard alone, which is removed afterwards.
+
+A shard ends its pause by itself after 50 ms. If that was too short, the next attempts allow up to 300 ms.
+
+`shoal snapshot diff OLD NEW` reads only what has changed, and the entries of the folders in which something has. If a changed file has hard links in several folders, or is a symbolic link, every shard also scans its entries.
+
+`shoal snapshot list` says how many bytes of files deleting each snapshot would free, alone and together with all older ones. A removed file counts only once it has been purged, about two minutes later.
+After a deletion the bucket shrinks as its packs are compacted. A file that was overwritten in small pieces between them is first written afresh. If its shard moves just then, it can keep up to twice its size.

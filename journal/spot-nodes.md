@@ -27,3 +27,10 @@ With nine of twelve spot nodes gone with their disks, all 200 frames were read b
 Render night grew from 6 nodes to 60 on one machine of 32 cores, with frames of 10 to 25 MB, and all 54 spot nodes then fell silent. Nothing was lost, no call failed, and the longest took 2.27 s.
 That machine finished only 4.9 of the 8 tasks that were due each second, so the run says nothing of tasks' waits. Two more such runs were cut off by a time limit before their reports.
 On four cores, at one task a second with frames of 1 to 2 MB, the same gates held, and the longest call took 2.48 s.
+
+## Details as of 0.6.0
+
+A node with `--spot` caches, and is given no shard and no copy of a journal. It never plans, and does not count as a zone for a drain or a write.
+It is refused on a journal folder that the cluster still needs. In a cluster with no nodes it waits for a steady one.
+
+`status` marks it with `spot`. One that does not answer is no problem there and raises no alert, and is forgotten after a minute. If a link between a spot node and a steady one fails, it is the spot node that is taken out of service.

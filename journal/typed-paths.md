@@ -28,3 +28,16 @@ None of these was built.
 In the first version `shoal immutable` no longer refused a link that had no final slash. The test of all commands caught that.
 A tester, a model, then found that a working folder which the user may not search passed for one outside the mounts, so `shoal rm textures` took the root's. That is now refused (`locate.TestAWorkingFolderThatCannotBeSearchedIsNotTakenForALocalOne`).
 We had also expected the working folder's path to be stale after another worker has moved it. In the one run that tried it, the kernel had the new path, and the commands acted on the right folder.
+
+## Details as of 0.6.0
+
+A symbolic link at the end of a path is never followed, with a final slash or without. `rm` and `clone` take the link itself if there is no slash. In a path from the root, no link is followed at all.
+
+A command refuses a path, and says what to write instead, in these cases.
+
+- It begins like a URL, as `s3://vendor` does. This holds for local paths too, in every command.
+- It could mean two places. `textures` in a shot's folder does if the root has a `textures` too, so write `./textures`.
+- It is in a mount of another cluster, or in one that has another root than the command's credential.
+- It leads through a mount and out again, by a link or into another file system that is mounted there.
+- It is relative, and begins with something in a working folder that is in no mount.
+- It is inside a mount, and the command is `import` or `export`. Their shares may run on machines without that mount.

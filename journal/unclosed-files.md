@@ -35,3 +35,12 @@ These were reasoned, and not built.
 - A file from `mknod` stays mutable until a later `chmod` if another mount writes it.
 - A file that 0.3.0 makes read-only from its start stays mutable until a `chmod` or the command.
 - A maker that gives up and closes its read-only file publishes it as it is, as [a gateway does for a workstation](bugs/F22-a-gateways-restart-publishes-a-file.md).
+
+## Details as of 0.6.0
+
+- Files and folders may be moved while the command runs. It covers all that stays below the path and nothing that has left, or fails if it cannot keep up. A subfolder that it has yet to reach counts as outside.
+- A mount hears of a `close` a moment after it returns, so a file that was read-only from the start becomes immutable that much later.
+- Only the maker's descriptor delays it. A file that was made elsewhere, or has been opened again, becomes immutable at its `chmod` or its move.
+- A file stays mutable if its job is killed or loses a write, if its gateway stops, or if it was open during the backup from which the tree was restored. From 10 s later, a `chmod`, a `setfacl` or the command publishes it, but one that has lost a write must first be written again. The command waits for that long if it must. It takes 2 minutes if the file's shard has just changed its owner.
+- A mount or a Go client that falls silent or closes its connections may only be cut off, so its open files stay mutable for a day after their last write. To publish one sooner, run `shoal immutable` on the file itself.
+- A file that is being written at the very moment of its move can stay mutable, above all if another worker moves it. Its next `chmod` makes it immutable, and so does the command.

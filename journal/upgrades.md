@@ -140,3 +140,13 @@ The stored trees that crashed while finalizing were opened with the seed that ha
 The first run with the real 0.5.0 hung both its mounts at finalizing, by [a bug of that release](bugs/O139-a-mount-of-0.5.0-leaves-a-finalized-cluster.md) that only its successor could show.
 
 The stored trees of 0.5.0 were written by commit 8371325a, with only the test that stores them copied into it. That test could not run as it was, since level 5 waits for the bucket where the test holds flushes back.
+
+## Details as of 0.6.0
+
+- **What does `shoal upgrade finalize` wait for?:** It fails at once, and changes nothing, unless every node in the configuration has last run this release. It then returns when every shard has entered the new level. If no node runs it needs `--bucket`, and the shards follow at the next start.
+- **What if an old node is down?:** Start it with this release, or run `shoal node lost` if its disk is gone. A node that is forgotten after 15 minutes is no longer in the way.
+- **What does `--after` need?:** Every node must run this release already. The time counts from the command, by the operator's clock, and a repeat sets it anew. The planner believes a jump of its calendar forwards only after a day. `--undo` calls it off, and so does an old node that joins, or an upgrade to a later release.
+- **What happens to an old node that comes late?:** It exits, and says which release to run. One that was paused through the upgrade can reach neither its peers nor the configuration, and logs the same until you end it.
+- **What do old nodes log meanwhile?:** `refused a connection`, with `it speaks protocol version 6`. That is harmless: the caller dials again with version 5.
+- **Which commands work?:** This release's work throughout. Those of 0.5.0 work until the upgrade is finalized.
+- **What does `shoal remount` leave as it was?:** Whatever the mount has agreed with the kernel, such as whether it allows writable mappings.

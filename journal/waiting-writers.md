@@ -36,3 +36,19 @@ capacity, which made shards flush sooner: a test of small files went over its co
 
 The queue for room was in order of arrival, so a client with 64 writes in flight made 518 while one with 4 made 32. Clients now take turns by bytes, as in
 start-time fair queueing, and made 313 and 197. A client that makes only small changes can still use up their room while the bucket is down.
+
+## Details as of 0.6.0
+
+Each node paces its requests to the rate that the store accepts, with clients' reads apart from writes and from its own reads.
+If the bucket takes less than clients write, the journals fill. From 50% each write is delayed, and at 100% large writes wait. Each journal keeps an eighth of its room, up to 256 MiB,
+for changes of up to 16 KiB, and a reserve for the records that empty it. It counts as 100% full once only those are left. Large writes then get half of
+the room that flushes free, so a steady load of small changes cannot shut them out. Every change counts at the size of its record. Reads of cached data go on throughout.
+
+A change across shards that waits for room or for the bucket lets go of the other shards after 1 s, and begins again once it would not wait. A new folder stays on its parent's
+shard if the shard that was drawn for it does not answer within 1 s.
+
+Clients that need the same full journal share it about evenly, however many writes each has in flight, and those whose shards are on emptier ones go faster. A journal
+that fills before a frame is complete also has some chunks written twice.
+
+Large writes then wait their turns, client by client, and small changes pass them. While a node's commits are late it flushes and repairs more slowly, until its journal
+is 40% full. What it flushes meanwhile is not put in the caches, so its first reader waits for the bucket.

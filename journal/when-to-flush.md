@@ -47,3 +47,26 @@ the third time, so the last flush was sometimes a fourth round, which with the w
 slow flush kept the journal full, the busiest shard flushed again. With even folders and a bucket of steady latency, 3,840 files took 33 to 36 PUTs in 500 runs, against 38.
 The uneven workload stays as `TestSmallFilesShareTheirPutsThoughTheShardsFillUnevenly`. It runs three times: two must meet the bound of 32, and all one of 40.
 On one processor it took 24 to 28 PUTs in 300 runs, where 0.2.0 took 25 in each of 200. Neither test counts the nodes' pulses, which 0.2.0 lacks. They were 5 here, and have a bound of their own.
+
+## Details as of 0.6.0
+
+| A shard flushes when | |
+| --- | --- |
+| it has 8 to 40 MiB, a size that it draws at random, or over 8,192 writes, and the oldest is 10 s old | all but the last 5 s |
+| a change is `--flush-after` old | 2 minutes by default |
+| its fullest journal is over 40% | if it holds 8 MiB of the journal |
+| its fullest journal is over 65% | the node's heaviest shards first, and lighter ones as they wait |
+| a node that has its log is leaving, down or restarted | at once |
+| you run `shoal flush` or `shoal stop` | at once |
+
+While the journals are under 30% full, the first two leave out files that have been unlinked. Such a file is purged about
+two minutes later, and reaches the bucket only if somebody keeps it open. Until the next flush it counts as dirty.
+
+Each shard has its own packs. So when small files are spread over all the shards, a round of flushes costs two PUTs for
+each shard, and there is a round whenever the journals reach 65% or `--flush-after` passes. With 1,024 shards, one PUT for
+100 files needs 205,000 files in each round. For files of 1 to 16 KiB that takes both of these:
+
+- About 10 GiB of journals in the whole cluster. Three nodes have that by default, and so does a local cluster.
+- At least 1,700 new files a second, or a longer `--flush-after`. Slower writers cost at most 17 PUTs a second.
+
+Fewer shards (`shoal format --shards`) lower both in proportion.

@@ -34,7 +34,19 @@ The nodes are store0, store1 and so on, dealt to the zones in turn, and the high
 drained. A local cluster needs neither command. Run one autoscaler for a cluster.
 
 With --spot, the first --min nodes are steady and the rest only cache. SHOAL_SPOT is then "true" for those, and --start
-must run them with "shoal node run --spot". Otherwise it is "false".`,
+must run them with "shoal node run --spot". Otherwise it is "false".
+
+Every size is a multiple of the number of zones. A --schedule, such as "19:00-07:00=60" or "sat-sun=30", grows the cluster
+at once, and its days are those on which the period begins. The cluster also grows once the load has been above --node-load
+for --grow-after. It shrinks once the load has fitted fewer nodes, at 70% of --node-load each, for --shrink-after.
+
+Each run of --start or --stop has 5 minutes, after which all that it has started is killed. One that fails is run again.
+A --stop that failed or was killed may still take effect, so its name is not started until a repeat has finished. If the
+autoscaler was killed during a --stop, and now has another host name, user or TMPDIR, it leaves those names alone: end
+what is left of the command, and run "shoal node drain --undo".
+
+The autoscaler keeps the last steady node of each zone, starts no name that you have drained, and does nothing while the
+cluster is stopped. It also stops surplus machines whose nodes have never joined, or have left.`,
 		Example: `  shoal autoscale --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --min 6 --max 60 \
       --schedule "mon-fri 19:00-07:00=30" --start /etc/shoal/start-node --stop /etc/shoal/stop-node
   shoal autoscale --dir /tmp/demo --max 12 --node-load 500 --grow-after 5s --shrink-after 30s`,

@@ -174,6 +174,10 @@ func revokeCommand() *cobra.Command {
 	return target.forAdmin(&cobra.Command{
 		Use:   "revoke FILE|SERIAL...",
 		Short: "Make every node refuse credentials, for good",
+		Long: `Make every node refuse credentials, for good. Give their files, or the serials that "shoal credential issue" printed.
+
+The command refuses a credential without which nodes would run in fewer than two zones. It also notes the serials in
+revoked-CLUSTER, beside the admin credential.`,
 		Example: `  shoal credential revoke farm.pem --addr store1:7460 --credential /etc/shoal/admin.pem
   shoal credential revoke 5c0ffee15bad1dea --dir /tmp/demo`,
 		Args: takes("FILE|SERIAL..."),

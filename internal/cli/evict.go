@@ -17,7 +17,10 @@ func evictCommand() *cobra.Command {
 		Long: `Shut out one client, as "shoal top" names it, or every client of a host.
 
 Its calls fail with "permission denied", its leases end within 3 s and its locks within 10 s. A client states its own
-name, so this stops a runaway job. To stop an intruder, revoke the credential.`,
+name, so this stops a runaway job. To stop an intruder, revoke the credential.
+
+A change that is under way gives an I/O error, and may have been made. The eviction lasts until --undo, which for a host
+lets all its clients in.`,
 		Example: "  shoal evict worker17:4211 --addr store1:7460 --credential /etc/shoal/admin.pem",
 		Args:    takes("CLIENT|HOST"),
 		RunE: func(cmd *cobra.Command, args []string) error {

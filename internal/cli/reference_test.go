@@ -19,7 +19,7 @@ const (
 	commandsIntro = "# Commands\n\n" +
 		"This page is made from each command's `--help`, by `go generate ./internal/cli`. [Operate](../manual/operate.md) has the procedures.\n\n" +
 		"Every command is safe to repeat. A command that fails exits with 1, and prints the cause on standard error. A long one shows its progress on a terminal.\n" +
-		"Write sizes as `256MiB` or `1.5GiB`, with a unit and no comma, and times as `200ms`. [Paths](paths.md) start at the root, or are inside a mount.\n\n" +
+		"Write sizes as `256MiB` or `1.5GiB`, with a unit and no comma, and times as `200ms`. [Paths](../manual/operate.md#name-the-cluster-and-a-path) start at the root, or are inside a mount.\n\n" +
 		"| Command | What it does |\n| --- | --- |\n"
 )
 

@@ -20,7 +20,7 @@ func TestJournalsMayStillBeDeletedAfterAStopThoughMachinesComeBackUnasked(t *tes
 	for name, before := range map[string]func(*site) (returning []simcluster.Target){
 		// The packaged service is enabled, so it starts with the machine.
 		"two machines reboot": func(*site) []simcluster.Target { return []simcluster.Target{"n0", "n1"} },
-		// tiering.md: "A node that was down at the stop ... does not bring the cluster back when it comes up."
+		// A node that was down at the stop does not bring the cluster back when it comes up.
 		"two machines had been down for 16 minutes": func(s *site) []simcluster.Target {
 			for _, name := range []simcluster.Target{"n3", "n4"} {
 				s.Kill(name)

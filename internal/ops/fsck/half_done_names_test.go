@@ -22,7 +22,7 @@ import (
 
 // salvageWithASecondName flushes a texture, gives it a name on another shard by the change, and then loses every journal.
 // Only the other shard has had a checkpoint since, so the texture is left with two names and a link count of one.
-// The client stays connected, as tiering.md allows.
+// The client stays connected, as recover.md allows.
 func salvageWithASecondName(w *world, change func(assets, shot, texture ident.Ino) error) (assets, shot, texture ident.Ino) {
 	dirs := w.apart(2)
 	assets, shot = dirs[0], dirs[1]

@@ -1,6 +1,6 @@
 # A month's bill for 2 PB
 
-A tree of 2 PB on 6 nodes by day and 60 by night costs about **$115,000 a month** at Amazon's list prices. This is arithmetic from [the rules for sizing](sizing.md), and no real bill has been compared with it.
+These are the sums behind [the bill in the docs](../docs/reference/sizing.md#a-months-bill-for-2-pb), as of 0.6.0. No real bill has been compared with them.
 
 ## The studio
 
@@ -8,7 +8,7 @@ A tree of 2 PB on 6 nodes by day and 60 by night costs about **$115,000 a month*
 - The nights average half of their peaks of 25 GB/s read and 1 GB/s written. In 360 hours that is 16,200 TB read and 648 TB written. As much is deleted as is written, and the days' traffic is left out.
 - The bucket holds 2,250 TB, which allows for all that may await compaction. Of that, 750 TB was used in the last 30 days, 500 TB more in the last 90, and 1,000 TB is older.
 - The hot set is 40 TB. Each zone loads all of it from the bucket every evening.
-- The workers are spread over the nodes' three zones, and have their `--zone`. Of the bytes that they read, 5% are taken to cross a zone: about 2% of the textures, and two thirds of one reading of each frame. That is hopeful: [short runs with full frames](../../journal/figures-of-0.4.0.md#render-night) have had several times as much.
+- The workers are spread over the nodes' three zones, and have their `--zone`. Of the bytes that they read, 5% are taken to cross a zone: about 2% of the textures, and two thirds of one reading of each frame. That is hopeful: [short runs with full frames](figures-of-0.4.0.md#render-night) have had several times as much.
 - A node is an `i3en.3xlarge`, with 12 processors and 7.5 TB of cache disk. Its journal is a `gp3` volume of 100 GB, with 500 MB/s and 16,000 operations a second.
 
 ## The bill
