@@ -85,3 +85,7 @@ A cold read of a clone goes through its shard's owner, and not straight to the b
   `--verify` also reads back what earlier backups have sent, and replaces what is damaged. A damaged pack never replaces another.
 - A second backup of one snapshot replaces the first. If an upgrade has been finalized in between, both stay, since the previous release can run only the first. `--keep` counts both. `--verify` then fails if the first lacks an object or has damaged metadata.
 - A snapshot from between a salvage and its `shoal fsck --repair` is refused, since a backup lacks what the repair needs. So is one of which a salvage has found no record in the configuration or the watermarks.
+
+A clone or a removal of a tree is a **job**, which is a row on the shard of its target's folder. That shard's owner runs it through a client of its own, which holds no leases (`ops/trees/runner.go`).
+The job logs its one visible rename before making it, so a successor and a deposed runner can only make the same one.
+A removal **condemns** each folder before it empties that, and the owner then refuses the folder's rename. A clone ends by asking each folder's owner what has arrived there behind its walk.

@@ -85,3 +85,5 @@ Those batches passed at normal priority with the same program, each within those
 
 Whoever holds the lock also stages the changes that have queued for it (`combine.go`).
 The pipeline stops the node if a position does not follow the last, if a record would be visible before its commit, or if a record is pending when the state is handed off.
+
+`SettleLater` is for records that revoke nothing. The goroutine that learns of a commit publishes them together, and replies.

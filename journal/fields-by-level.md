@@ -35,3 +35,14 @@ A run's seal is the manifest, marked `SHCK`, twice over. Format 1 has it once. F
 A cluster's id is odd if `format` made it, and even if a restore did. The upper half of an even id is the generation in the tree's file handles, which is otherwise zero.
 
 Each stored test tree from 0.2.0 on has layers, a lock, and a removed file that is open. From 0.4.0 on they have snapshots, clones, projects with quotas, ACLs, immutable and imported files, and an audit log. From 0.5.0 on they have unclosed and linked files in a folder for publishing.
+
+## Small objects in the bucket
+
+- **`config/current`:** The configuration: `shoal-config\n`, a version byte, and a gzip stream. It is overwritten only by conditional PUT. `internal/proto/config/encoding.go`.
+- **`watermarks/CLUSTER`:** The watermarks, for a salvage and for a takeover after a power cut: `shoal-watermarks\n`, a version byte, and a gzip stream. It is overwritten every 2 s, by conditional PUT. `internal/server/watermark/store.go`.
+- **`watermarks/CLUSTER-NODE`:** A node's **pulse**, one line that it overwrites every 2 s to show that it runs, or every 14 s while the store throttles, which the line then says. That of a name which is out of use may be deleted. `internal/server/watermark/pulse.go`.
+- **`hot/CLUSTER/ZONE/START-NODE`:** A **hot list**: the chunks that a node's readers came back to in a period of 6 hours. It is overwritten every 10 minutes and at a drain, and deleted after 4 days. It is only a hint, and may be deleted. `internal/proto/cache/hotlist.go`.
+- **`history/CLUSTER`:** The watermarks' **spare**, which has no marks. It is made with the tree, is overwritten at each start, eviction and change of a setting, and takes the lists of who is shut out while the watermarks cannot be read or written. `internal/server/watermark/spare.go`.
+- **`history/CLUSTER-EPOCH-LIFE-COUNT-HASH`:** A life's forebears and revoked credentials, laid out as the watermarks are. There is one for each life and each revocation, and none changes, so they give away a backup that is copied over the bucket. `internal/server/watermark/history.go`.
+- **`backup/tree`, `backup/kept/TIME`, `backup/expired/TIME-ID`:** Only in the target of backups, as JSON: the tree's id, and for each backup a checkpoint of every shard, with a checksum. A backup is under `expired` while its objects are deleted. `internal/ops/restore/catalog.go`.
+- **`backup/turn`, `config/restoring.backups`:** Only there too. The first says whose turn it is, which names are retired and which packs have damage. The second keeps earlier releases from salvaging the prefix. `internal/ops/restore/turn.go`.

@@ -43,3 +43,7 @@ The GETs of `tier.TestADenseMergeOfColdRunsOverlapsItsRequests` would take 11.1 
 Its backup still did not end. A listing counts only once the bucket has repeated it, and the owner kept adding objects, so the backup listed the shard four times over. It now lists only as far as the newest object that it needs.
 
 The seed's calls on snapshots can still outlast their two minutes, which is [T23](bugs/T23-a-backup-waits-for-requests-in-turn.md). Its one shard has runs of 4 KiB, packs of 24 KB and two keys in a batch, and a clone or a backup waits for it to flush.
+
+## Details as of 0.6.0
+
+Changes wait while the overlay is full. It is then checkpointed beside the flush under way, without trimming or deleting, and the node's PUTs are paced like programs' reads.

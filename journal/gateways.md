@@ -72,3 +72,7 @@ The test has since lost its `O_SYNC`, and passes on Linux 6.12 with the manual's
 ## Not explained
 In one run the whole cluster was inside the guest, on a host with a load of 70 to 80, and everything took several times as long. While three nodes joined, one call waited for 190 s, the nodes lost touch with each other, and PUTs timed out.
 It recovered by itself. Starvation is likely, but no profile was taken.
+
+## Details as of 0.6.0
+
+The costly test runs each server on its own mount, in a network namespace that has only loopback. A second test takes settings away, and sees its checks fail. CI lacks a kernel with `nfs` and `cifs`, so both run only on request.

@@ -113,3 +113,7 @@ While other clients write, an import keeps only as many changes under way as the
 To hold an import or an export back further, use `shoal slow` on its host.
 
 An export reads each folder's files in the order in which they were made, which is that of their packs.
+
+An import is an ordinary client that keeps no state but the two trees (`ops/transfer`). One record makes a small file with its bytes and its attributes (`server/namespace/whole.go`).
+A large file, or one that replaces another, is made without a name, and a link names it last. An export is the same walk with the two sides swapped.
+Each copy keeps a fingerprint of its original's inode number and change time, and a repeat compares the bytes unless that still matches.

@@ -86,5 +86,6 @@ For that service and for `shoal-mount.service`, systemd holds the connection too
 A frozen keeper is replaced after 10 s. If the connection is aborted, the service mounts anew over the dead mount, and files must be opened anew.
 
 Otherwise, if the keeper is killed, the child saves the stores of mappings, drops the kernel's pages and exits. The dead mount stays, so programs get ENOTCONN and never
+reach the folder beneath. Root can mount again over it. Other users are refused, and must first end their jobs and run `fusermount3 -u -z`.
 
 `shoal mount` exits with 0 after `umount` or SIGTERM, and with 1 if the kernel's connection is aborted.

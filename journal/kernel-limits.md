@@ -77,6 +77,7 @@ together with the caller, or the machine is suspended, the attributes of a folde
 
 FUSE does not pass on a call's flags, its length or its buffer, so the mount reads them from `/proc`. It cannot for io_uring, for AIO that `io_submit` has not waited for, or
 for a caller outside its PID namespace or its right to trace. Nor can it, but for `pwritev2`, for a 64-bit program whose stack and code lie below 4 GiB. Jobs in containers under a host's mount are seen, since their PID namespaces are inside the host's.
+Unseen calls work, with these limits:
 
 - **A write at the file's end:** It may be an append by `RWF_APPEND`, so it is made only if the file still ends there. If another mount changes the size at the same moment, it fails with EINTR and changes nothing. Repeat it, as Go, Python and coreutils do by themselves. So can a write at any offset between the old size and the new, and a lone writer's just after a fault. Appends by `O_APPEND` are never refused.
 - **`ftruncate`:** It may be the kernel's own, after an asynchronous write has failed. So one to the old size, or to one between the old and the new, likewise fails with EINTR beside another mount's change of the size, or just after that or a fault.

@@ -31,3 +31,7 @@ node. At first that was 512 MiB, and a million small files then took 24,276 PUTs
 ## A wrong guess
 A test expected a file in the place of a cache folder to stop a node from starting. The node rightly carries on without
 its disk cache, so the test now damages a credential.
+
+## Details as of 0.6.0
+
+A simulated link takes four more descriptors for each connection. A mount raises `GOMAXPROCS` to at least 12, since its idle threads count against that. The stand-in counts each deleted key as a PUT. Under `shoal dev spread` each prefix lives on one store, and a listing asks them all.

@@ -36,3 +36,7 @@ With equal fingerprints, traces still differed in two ways. The first line print
 - **Servers as state machines,** as in TigerBeetle, replay by construction. That would mean rewriting them.
 - **A constant hash for pointers** in the patched runtime would mend every such map at once. But Go's maps grow by splitting on the hash, so a large one could never grow.
 - **Comparing two runs in CI** would fail a change for a divergence that harms no user, and by chance. The comparison is run on request.
+
+## Details as of 0.6.0
+
+CI does not compare two runs of one schedule, since a difference shows only by chance. The patches are for Go 1.26, and the script stops if one does not fit.

@@ -120,6 +120,7 @@ come four times alike. Inode numbers are not used again.
 It may be interrupted and repeated: the report is printed before any shard is back in service. Keep that report, since no later command gives its time again.
 
 If none of a shard's checkpoints can be read, that shard is left as it is and the others are salvaged. Put its objects back
+from a copy, or give up its files with `--start-empty SHARD`. The folders below them then go to `lost+found`. A shard that has neither objects nor watermarks needs that flag too, unless a search of all the others finds no name that leads into it. So does shard 0, which has the root. Only root may enter a new root, so give it its owner and mode again on a mount that does not squash root.
 
 Never put an older version back. `revoke`, `evict` and `node drain` return only once the watermarks, or their spare, have a copy of their lists, so a new configuration has those too.
 If the watermarks are gone as well, the salvage cannot see whether nodes run, so end them all and add `--all-nodes-ended`. Drained names are then lost, and the nodes need empty journal folders. The objects under `history/` then say

@@ -42,3 +42,8 @@ The owner now holds an early run for up to 100 ms. It may not wait for ever, sin
 Each client therefore also writes new files in bursts, and the others look at them just after a write has returned.
 
 A run of 100 s passed, with 16 faults and 383,479 calls. With owners that did not recall for a `stat`, a run of 3 s found dozens of histories that no order explains.
+
+## Details as of 0.6.0
+
+**Unsaved writes.** With `--save-on-close` a mount takes a write lease that even another client's `stat` recalls. If nobody else holds the file's size, it then answers writes once they are in memory that the keeper holds.
+It joins adjacent ones into numbered runs, and the owner makes those once each and in order (`frontend/mount/saver.go`).

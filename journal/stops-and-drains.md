@@ -53,6 +53,7 @@ stops cleanly and they all exit with 0. A node that cannot drain and hears no ot
 journal is still needed. A second Ctrl-C stops it at once, as a crash would.
 
 SIGUSR1 is for a restart or an upgrade. The node hands off its shards, keeps its journal in the
+cluster, and exits with 0 once no write waits for it. If that would leave one zone, it waits its turn.
 
 SIGTERM to every node stops the cluster cleanly too, but the first of those nodes that starts brings it back. One that was down then, or that
 `shoal autoscale` had started, waits for that or for `shoal start`. Run `shoal stop` before you delete any journal.

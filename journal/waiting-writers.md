@@ -52,3 +52,5 @@ that fills before a frame is complete also has some chunks written twice.
 
 Large writes then wait their turns, client by client, and small changes pass them. While a node's commits are late it flushes and repairs more slowly, until its journal
 is 40% full. What it flushes meanwhile is not put in the caches, so its first reader waits for the bucket.
+
+A write that the node has no memory for is queued without its bytes, and invited later (`base/wire/credit.go`).
