@@ -27,7 +27,7 @@ func listCredentialsCommand() *cobra.Command {
 		Short: "Show the credentials that have been issued",
 		Long: `Show the credentials that have been issued.
 
-The list is kept beside authority.pem. It lacks what was issued with another copy of that file, or before release 0.4.0.
+The list is kept beside authority.pem. It lacks what was issued with another copy of that file, or by an early release.
 With --dir, --addr or --bucket the cluster says which are revoked. Otherwise only revocations made from that folder show.`,
 		Example: "  shoal credential list --authority /etc/shoal/authority.pem --addr store1:7460",
 		Args:    takes(""),
