@@ -49,8 +49,27 @@ func TestAProjectThatWasOverItsQuotaRefillsOnlyUpToIt(t *testing.T) {
 	})
 }
 
-// lendToAShowThatEnds returns a file of the folder "library", which has also had a name in a full project that is now gone.
-// Before level 5 the file still names that project.
+// withLentTexture gives a test a file of the folder "library", which has also had a name in a full project that is now gone.
+// A file that was stored so before level 5 still names that project.
+func withLentTexture(t *testing.T, options simcluster.Options, test func(w world, c *fsclient.Client, texture ident.Ino)) {
+	for _, stored := range []level.Level{4, level.Previous, level.Current} {
+		t.Run(fmt.Sprintf("level %d", stored), func(t *testing.T) {
+			raise := namespace.PlantAt(stored)
+			defer raise()
+			options.Level = max(stored, level.Previous)
+			simulateAlone(t, options, func(w world) {
+				c := w.client("artist")
+				texture := w.lendToAShowThatEnds(c)
+				if file, _, err := c.Stat(w.ctx, texture); err != nil || (file.Project == 0) != level.Stakes.Open(stored) {
+					w.Fatalf("the file names project %d: %v", file.Project, err)
+				}
+				raise()
+				test(w, c, texture)
+			})
+		})
+	}
+}
+
 func (w world) lendToAShowThatEnds(c *fsclient.Client) ident.Ino {
 	texture := w.create(c, w.create(c, ident.Root, "library", syscall.S_IFDIR), "texture", syscall.S_IFREG)
 	w.write(c, texture, 0, make([]byte, 100))
@@ -64,15 +83,13 @@ func (w world) lendToAShowThatEnds(c *fsclient.Client) ident.Ino {
 }
 
 func TestAQuotaEndsWithItsProject(t *testing.T) {
-	simulateAtBothLevels(t, simcluster.Options{Seed: 77, Shards: 2}, func(w world) {
-		c := w.client("artist")
-		w.write(c, w.lendToAShowThatEnds(c), 100, make([]byte, 100))
+	withLentTexture(t, simcluster.Options{Seed: 77, Shards: 2}, func(w world, c *fsclient.Client, texture ident.Ino) {
+		w.write(c, texture, 100, make([]byte, 100))
 	})
 }
 
 func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
-	simulateAtBothLevels(t, simcluster.Options{Seed: 78, Shards: 2}, func(w world) {
-		w.lendToAShowThatEnds(w.client("artist"))
+	withLentTexture(t, simcluster.Options{Seed: 78, Shards: 2}, func(w world, _ *fsclient.Client, _ ident.Ino) {
 		if got := w.adopt("library").Usage; got != (project.Usage{Bytes: 100, Files: 2}) {
 			w.Errorf("the library counts %+v", got)
 		}
@@ -80,9 +97,8 @@ func TestAFileOfARemovedProjectCanJoinAnother(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectCanGetAnotherName(t *testing.T) {
-	simulateAtBothLevels(t, simcluster.Options{Seed: 82, Shards: 4}, func(w world) {
-		c := w.client("artist")
-		_, err := c.Link(w.ctx, root, fsop.Link{Ino: w.lendToAShowThatEnds(c), Dir: ident.Root, Name: "again"})
+	withLentTexture(t, simcluster.Options{Seed: 82, Shards: 4}, func(w world, c *fsclient.Client, texture ident.Ino) {
+		_, err := c.Link(w.ctx, root, fsop.Link{Ino: texture, Dir: ident.Root, Name: "again"})
 		w.must(err)
 	})
 }
@@ -214,9 +230,8 @@ func TestTheRoomThatARemovalMakesCanBeUsedAtOnce(t *testing.T) {
 }
 
 func TestAFileOfARemovedProjectIsNotLinkedPastAQuota(t *testing.T) {
-	simulateAtBothLevels(t, simcluster.Options{Seed: 86, Shards: 4}, func(w world) {
-		c := w.client("artist")
-		texture, reef := w.lendToAShowThatEnds(c), w.create(c, ident.Root, "reef", syscall.S_IFDIR)
+	withLentTexture(t, simcluster.Options{Seed: 86, Shards: 4}, func(w world, c *fsclient.Client, texture ident.Ino) {
+		reef := w.create(c, ident.Root, "reef", syscall.S_IFDIR)
 		w.adopt("reef")
 		w.setQuota("reef", 10, project.Unlimited)
 		if _, err := c.Link(w.ctx, root, fsop.Link{Ino: texture, Dir: reef, Name: "texture"}); !errors.Is(err, syscall.EXDEV) {
