@@ -42,6 +42,18 @@ func (t Tap) Handle(r *request) {
 // GiveNoTimeouts makes the kernel ask about everything, from now on.
 func (t Tap) GiveNoTimeouts() { t.conn.Retire() }
 
+// WatchOnce treats the open files as if they had been open for long, so that the mount takes its lasting leases on them.
+func (t Tap) WatchOnce() {
+	files := t.Handler.(*fileSystem).openFiles
+	for _, n := range files.watched.all() {
+		if n.mu.Lock(); n.handles > 0 {
+			n.watches = settledWatches
+			files.watchFile(n)
+		}
+		n.mu.Unlock()
+	}
+}
+
 // AwaitQueued returns once a goroutine has each request that the kernel has queued, as it does a RELEASE.
 func (t Tap) AwaitQueued(ctx context.Context) error {
 	_, err := t.conn.AwaitReleases(ctx, 0, func(uint64) bool { return false })

@@ -58,6 +58,7 @@ type reading struct {
 const (
 	askSettle = "settle"
 	askRead   = "read"
+	askWatch  = "watch"
 )
 
 // meter is a test's end of a host. Its own folder is on a mount that gives no timeouts, so that the kernel always asks.
@@ -191,6 +192,8 @@ func (h *host) answer(ctx context.Context, asks *json.Decoder, answers *json.Enc
 		err := h.settle(ctx)
 		if err == nil && ask == askRead {
 			answer, err = h.read(ctx)
+		} else if ask == askWatch {
+			h.taps[0].WatchOnce()
 		}
 		if err != nil {
 			return err

@@ -45,6 +45,18 @@ var costs = []struct {
 	{"own open, close", cost{6, 0, 0, 0, 0}, onOpenFile((*scene).reopen)},
 	{"own read", cost{1, 0, 0, 0, 0}, onOpenFile((*scene).pread)},
 
+	// The same on a file that has been open for a second, on which the mount has taken its lasting leases.
+	{"long open, write", cost{1, 1, 1, 6, 0}, onLongOpenFile((*scene).pwrite)},
+	{"long open, fsync", cost{1, 0, 0, 0, 0}, onLongOpenFile((*scene).fsync)},
+	{"long open, copy_file_range", cost{2, 1, 1, 6, 0}, onLongOpenFile((*scene).copyRange)},
+	{"long open, rename", cost{7, 1, 1, 6, 0}, onLongOpenFile((*scene).rename)},
+	{"long open, fchmod", cost{1, 1, 1, 6, 0}, onLongOpenFile((*scene).fchmod)},
+	{"long open, ftruncate", cost{2, 1, 1, 6, 0}, onLongOpenFile((*scene).ftruncate)},
+	{"long open, lock, unlock", cost{2, 2, 2, 12, 0}, onLongOpenFile((*scene).lock)},
+	{"long open, stat", cost{3, 0, 0, 0, 0}, onLongOpenFile((*scene).statAt)},
+	{"long open, open, close", cost{6, 0, 0, 0, 0}, onLongOpenFile((*scene).reopen)},
+	{"long open, read", cost{1, 0, 0, 0, 0}, onLongOpenFile((*scene).pread)},
+
 	// First reads of what another mount has just written, also with no timeouts.
 	{"first open, read, close", cost{7, 2, 0, 0, 5}, firstRead(len(smallText), 4*kib)},
 	{"tile of 8 KiB", cost{1, 1, 0, 0, 12 * kib}, tile},
@@ -56,8 +68,9 @@ var costs = []struct {
 	{"warm failed look-up", cost{3, 0, 0, 0, 0}, warm((*scene).miss)},
 	{"warm open, read, close", cost{8, 0, 0, 0, 0}, warm((*scene).readWhole)},
 
-	// This comes last, since the owner purges unlinked files at a time of its own.
+	// These come last, since the owner purges unlinked files at a time of its own.
 	{"unlink", cost{4, 1, 1, 6, 0}, onOpenFile((*scene).unlink)},
+	{"long open, unlink", cost{4, 1, 1, 6, 0}, onLongOpenFile((*scene).unlink)},
 }
 
 func TestCommonCallsCostWhatTheTableSays(t *testing.T) {
@@ -144,6 +157,14 @@ func onOpenFile(call func(*scene)) func(*scene) func() {
 		must(s.t, errorOf(unix.Pwrite(s.fd, []byte(smallText), 0)))
 		s.pread()
 		return func() { call(s) }
+	}
+}
+
+func onLongOpenFile(call func(*scene)) func(*scene) func() {
+	return func(s *scene) func() {
+		staged := onOpenFile(call)(s)
+		s.ask(askWatch)
+		return staged
 	}
 }
 
