@@ -131,6 +131,20 @@ func (m *Memory) PutsUnder(prefix string) (puts int) {
 	return puts
 }
 
+// ObjectsUnder returns how many objects have keys that begin with a prefix. It takes no time.
+func (m *Memory) ObjectsUnder(prefix string) (count int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.objects.Ascend(prefix, func(key string, _ memoryObject) bool {
+		under := strings.HasPrefix(key, prefix)
+		if under {
+			count++
+		}
+		return under
+	})
+	return count
+}
+
 // Put implements Bucket.
 func (m *Memory) Put(ctx context.Context, key string, data []byte, only Condition) (ETag, error) {
 	if err := only.Validate(); err != nil {

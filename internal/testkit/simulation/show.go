@@ -182,7 +182,7 @@ func (r *run) auditEvents(deadline time.Time) error {
 	}
 	if b := r.shape.bucket; b.PageSize > 0 {
 		const listings = 2
-		pages, meanLatency := r.Bucket.PutsUnder(auditlog.Prefix)/b.PageSize, (b.MinLatency+b.MaxLatency)/2
+		pages, meanLatency := r.Bucket.ObjectsUnder(auditlog.Prefix)/b.PageSize, (b.MinLatency+b.MaxLatency)/2
 		deadline = deadline.Add(listings * time.Duration(pages) * meanLatency)
 	}
 	ctx, cancel := context.WithDeadline(r.ctx, deadline)
