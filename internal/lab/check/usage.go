@@ -33,21 +33,21 @@ var (
 
 // meterUsage samples what the spared nodes, the mounts and this process's Go clients hold, until judge is called.
 func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
-	log, began := &growth.Log{Length: r.duration}, time.Now()
-	add := func(figure growth.Figure, of string, value float64) {
-		log.Add(time.Since(began), figure, of, value, false)
-	}
+	log := &growth.Log{Length: r.duration}
 	metering, stop := context.WithCancel(r.ctx)
 	var meters sync.WaitGroup
-	// The first sample comes before any fault. Then each meter has its own goroutine, since a paused process keeps one waiting.
+	// The first samples come before any fault, and the run's time starts after them, however long they take.
+	// Then each meter has its own goroutine, since a paused process keeps one waiting.
+	elapsed, started := func() time.Duration { return 0 }, make(chan struct{})
 	every := func(period time.Duration, sample func()) {
 		sample()
 		meters.Go(func() {
-			for clock.Sleep(metering, period) == nil {
+			for <-started; clock.Sleep(metering, period) == nil; {
 				sample()
 			}
 		})
 	}
+	add := func(figure growth.Figure, of string, value float64) { log.Add(elapsed(), figure, of, value, false) }
 	for _, name := range r.longLived() {
 		for _, figure := range []growth.Figure{resident, heap, goroutines, descriptors} {
 			log.Expect(figure, name)
@@ -57,7 +57,7 @@ func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
 			if err != nil {
 				return
 			}
-			at, idle := time.Since(began), !r.isAtWork(metering, name)
+			at, idle := elapsed(), !r.isAtWork(metering, name)
 			log.Add(at, resident, name, float64(used.Resident)/mebibyte, idle)
 			log.Add(at, heap, name, float64(used.Heap)/mebibyte, idle)
 			log.Add(at, goroutines, name, float64(used.Goroutines), idle)
@@ -89,6 +89,9 @@ func (r *rig) meterUsage(crew *night.Crew) (judge func()) {
 			r.note("render night has failed its gates %d times", failures)
 		}
 	})
+	began := time.Now()
+	elapsed = func() time.Duration { return time.Since(began) }
+	close(started)
 	meters.Go(func() {
 		if clock.Sleep(metering, r.duration/3) == nil {
 			r.saveProfiles("early-", "heap", "goroutine")
