@@ -22,7 +22,7 @@ func (c *Client) Bulk(snapshot ident.Epoch) Bulk { return Bulk{c, snapshot} }
 // the entries that it has got.
 func (b Bulk) List(ctx context.Context, dir ident.Ino) (attr fsop.Attr, entries []fsop.DirEntry, _ error) {
 	for after := fsop.Cookie(0); ; {
-		page, err := b.page(ctx, dir, after)
+		page, err := b.PageAndDir(ctx, dir, after)
 		if err != nil {
 			return attr, entries, err
 		}
@@ -32,7 +32,8 @@ func (b Bulk) List(ctx context.Context, dir ident.Ino) (attr fsop.Attr, entries 
 	}
 }
 
-func (b Bulk) page(ctx context.Context, dir ident.Ino, after fsop.Cookie) (*fsop.PastReply, error) {
+// PageAndDir returns the entries whose cookies follow one, and the attributes of their folder.
+func (b Bulk) PageAndDir(ctx context.Context, dir ident.Ino, after fsop.Cookie) (*fsop.PastReply, error) {
 	if b.snapshot != 0 {
 		return call(ctx, b.client, fsop.PastList, dir.Shard(), &fsop.PastRequest{Snapshot: b.snapshot, Ino: dir, After: after})
 	}
@@ -66,11 +67,27 @@ func (b Bulk) Stat(ctx context.Context, ino ident.Ino) (*fsop.Inode, error) {
 		inode, _, err := b.client.Snapshot(b.snapshot).Stat(ctx, ino)
 		return &inode, err
 	}
-	reply, err := call(ctx, b.client, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino, Data: true})
+	return b.statLive(ctx, &fsop.InodeRequest{Ino: ino, Data: true})
+}
+
+func (b Bulk) statLive(ctx context.Context, req *fsop.InodeRequest) (*fsop.Inode, error) {
+	reply, err := call(ctx, b.client, fsop.Stat, req.Ino.Shard(), req)
 	if err != nil {
 		return nil, err
 	}
 	return &reply.Inode, nil
+}
+
+// Describe returns what stat shows. Unlike Stat it recalls a write lease only if stat would, and keeps nothing of a snapshot.
+func (b Bulk) Describe(ctx context.Context, ino ident.Ino) (*fsop.Inode, error) {
+	if b.snapshot != 0 {
+		reply, err := call(ctx, b.client, fsop.PastStat, ino.Shard(), &fsop.PastRequest{Snapshot: b.snapshot, Ino: ino})
+		if err != nil {
+			return nil, err
+		}
+		return &reply.Inode, nil
+	}
+	return b.statLive(ctx, &fsop.InodeRequest{Ino: ino})
 }
 
 // Xattrs returns an inode's extended attributes, without its ACLs.

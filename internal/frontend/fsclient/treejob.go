@@ -37,7 +37,7 @@ func (c *Client) ActFor(ctx context.Context, principal *fsop.Principal) context.
 
 // Page returns some of the entries that List would, and the cookie to go on from, or zero at the end.
 func (b Bulk) Page(ctx context.Context, dir ident.Ino, after fsop.Cookie) ([]fsop.DirEntry, fsop.Cookie, error) {
-	page, err := b.page(ctx, dir, after)
+	page, err := b.PageAndDir(ctx, dir, after)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -44,7 +44,7 @@ func (j *Job) startCopies(ctx context.Context, f *folder, due []*entry) {
 			return
 		}
 		f.unfinished.Add(1)
-		j.descend(f.walk, func() {
+		j.folders.Descend(f.walk, func() {
 			defer j.release(ctx, f)
 			j.startRun(ctx, run)
 		})

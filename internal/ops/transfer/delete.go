@@ -113,7 +113,7 @@ func (j *Job) startDeletions(ctx context.Context) bool {
 		late.add(n)
 	}
 	for _, d := range waiting {
-		j.descend(d.folder.walk, func() {
+		j.folders.Descend(d.folder.walk, func() {
 			defer j.release(ctx, d.folder)
 			for doomed := range slices.Chunk(d.doomed, deletionsAtOnce) {
 				j.deleteDoomed(ctx, d.folder, doomed, late)
@@ -250,7 +250,7 @@ func (j *Job) empty(ctx context.Context, dir *node, only *Selection, late *latec
 				return err == nil
 			}
 		}
-		if has[old.name] = true; only.reaches(old.name) && !j.excluded.match(old.name) {
+		if has[old.name] = true; only.reaches(old.name) && !j.excluded.Match(old.name) {
 			j.offer(&tasks, func() {
 				if !j.delete(ctx, f, old, only.at(old.name), late) {
 					stays.Store(true)
@@ -262,7 +262,7 @@ func (j *Job) empty(ctx context.Context, dir *node, only *Selection, late *latec
 	}
 	tasks.Wait()
 	if j.noteExcluded(dir, only); !only.isWhole() {
-		j.noteUnknown(ctx, nil, dir, only, slices.DeleteFunc(only.names(), func(name string) bool { return has[name] || j.excluded.match(name) }))
+		j.noteUnknown(ctx, nil, dir, only, slices.DeleteFunc(only.names(), func(name string) bool { return has[name] || j.excluded.Match(name) }))
 	}
 	if f.disturbed.Load() { // It may stay, so it is locked again.
 		have, err := describeAgain(ctx, j.target, dir)

@@ -1,18 +1,10 @@
 package transfer
 
 import (
-	"errors"
 	"fmt"
-	"regexp"
-	"slices"
-	"strings"
-	"unicode/utf8"
 
-	"mvdan.cc/sh/v3/pattern"
+	"github.com/shoal-fs/shoal/internal/ops/walk"
 )
-
-// exclusions match the names that a job neither copies nor deletes.
-type exclusions []*regexp.Regexp
 
 // CheckPatterns refuses what Options.Exclude cannot take.
 func CheckPatterns(patterns []string) error {
@@ -20,50 +12,11 @@ func CheckPatterns(patterns []string) error {
 	return err
 }
 
-func newExclusions(patterns []string) (all exclusions, _ error) {
-	for _, given := range patterns {
-		compiled, err := compilePattern(given)
-		if err != nil {
-			return nil, fmt.Errorf("--exclude %q is no pattern of one name: %w", given, err)
-		}
-		all = append(all, compiled)
+// newExclusions matches the names that a job neither copies nor deletes.
+func newExclusions(patterns []string) (walk.Patterns, error) {
+	all, err := walk.NewPatterns(patterns)
+	if err != nil {
+		return nil, fmt.Errorf("--exclude %w", err)
 	}
 	return all, nil
-}
-
-// alternatives finds what bash expands, and find and rsync take letter by letter.
-var alternatives = regexp.MustCompile(`(^|[^\\])(\{.*(,|\.\.).*\}|[!@+]\(.*\)|\(.*\|.*\))`)
-
-// wideClasses gives the named classes what they have in a UTF-8 locale. Go's have only ASCII.
-var wideClasses = strings.NewReplacer(
-	"[:upper:]", `\p{Lu}\p{Lt}`, "[:lower:]", `\p{Ll}`, "[:alpha:]", `\pL`, "[:alnum:]", `\pL\p{Nd}`, "[:word:]", `\pL\p{Nd}_`,
-	"[:punct:]", `\pP\pS`, "[:graph:]", `\pL\pM\pN\pP\pS`, "[:print:]", `\pL\pM\pN\pP\pS\p{Zs}`,
-	"[:space:]", `\s\v\pZ`, "[:blank:]", `\t\p{Zs}`, "[:cntrl:]", `\p{Cc}`)
-
-// brackets finds each bracket expression. Its first group is a named class that lacks the outer brackets.
-var brackets = regexp.MustCompile(`(\[:[a-z]+:\])|\[[!^]?\]?(\[:[a-z]+:\]|[^\]])*\]`)
-
-func compilePattern(given string) (*regexp.Regexp, error) {
-	expression, err := pattern.Regexp(given, pattern.EntireString)
-	switch {
-	case err != nil:
-		return nil, err
-	case given == "":
-		return nil, errors.New("it is empty")
-	case strings.Contains(given, "/"):
-		return nil, errors.New("write it without a slash, as in '*.tmp'")
-	case !utf8.ValidString(given):
-		return nil, errors.New("write ? for each byte that is not UTF-8")
-	case alternatives.MatchString(given):
-		return nil, errors.New("give each alternative an --exclude of its own, or put a backslash before the bracket")
-	case strings.Count(expression, `\[`) > strings.Count(given, `\[`):
-		return nil, errors.New("close its [, or put a backslash before that")
-	case slices.ContainsFunc(brackets.FindAllStringSubmatch(given, -1), func(groups []string) bool { return groups[1] != "" }):
-		return nil, errors.New("write a class in two pairs of brackets, as in [[:digit:]]")
-	}
-	return regexp.Compile(wideClasses.Replace(expression))
-}
-
-func (x exclusions) match(name string) bool {
-	return slices.ContainsFunc(x, func(pattern *regexp.Regexp) bool { return pattern.MatchString(name) })
 }

@@ -161,7 +161,7 @@ func (j *Job) probeDownwards(ctx context.Context, from, to *node) (same bool, er
 		}
 		entries, _ := j.target.list(ctx, new(*to)) // The walk reports a failure, here and below.
 		for _, sub := range entries {
-			if sub.IsDir() && len(pairs) < mostProbed && !j.excluded.match(sub.name) && j.target.describe(ctx, sub) == nil {
+			if sub.IsDir() && len(pairs) < mostProbed && !j.excluded.Match(sub.name) && j.target.describe(ctx, sub) == nil {
 				if original, _ := findFolder(ctx, j.bare.source, from, sub.name); original != nil && original.device == from.device && sub.device == to.device {
 					pairs = append(pairs, [2]*node{original, sub})
 				}

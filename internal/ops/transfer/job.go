@@ -27,10 +27,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/walk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -106,7 +106,7 @@ type Job struct {
 	tops      struct{ from, to *node }
 	user      fsop.User // It makes the copies.
 	keepsACLs bool
-	excluded  exclusions
+	excluded  walk.Patterns
 	partials  partials
 	// crew is the group that the folder above the target gives to all that is made in it, or nil.
 	crew *uint32
@@ -121,13 +121,14 @@ type Job struct {
 	// missingMounts has the paths in an import's source that fstab wants mounted, and that are not.
 	missingMounts []string
 
-	files          chan func()
-	folders, bytes *semaphore.Weighted
-	links          links
-	deletions      deletions
-	replacements   replacements
-	listings       listings
-	untended       untended
+	files        chan func()
+	folders      walk.Turns
+	bytes        *semaphore.Weighted
+	links        links
+	deletions    deletions
+	replacements replacements
+	listings     listings
+	untended     untended
 }
 
 // Import copies a local folder's contents to a path in the cluster, which it makes. The client should be in the Background.
@@ -246,7 +247,7 @@ func (j *Job) run(ctx context.Context, from, to *node) (err error) {
 		return err
 	}
 	j.tops.from, j.tops.to, j.bare.source, j.bare.target = new(*from), new(*to), j.source, j.target
-	j.folders, j.gateways.lately = semaphore.NewWeighted(foldersAtOnce), fsop.Time(time.Now().Add(-cacheAge).UnixNano())
+	j.folders, j.gateways.lately = walk.NewTurns(foldersAtOnce), fsop.Time(time.Now().Add(-cacheAge).UnixNano())
 	if err := j.checkNesting(ctx); err != nil {
 		return err
 	}
@@ -319,9 +320,9 @@ func (j *Job) checkListFits(ctx context.Context, from, to *node) error {
 	return fmt.Errorf("neither tree has %q, or any other listed path: unless all have been deleted already, make the paths start at the source folder", names[0])
 }
 
-// isMine reports whether the files in a folder are of this job's share. It goes by the path, which is the same on every machine.
+// isMine reports whether the files in a folder are of this job's share.
 func (j *Job) isMine(dir *node) bool {
-	return j.Shares <= 1 || xxh3.HashString(dir.path())%uint64(j.Shares) == uint64(j.Share)
+	return j.Shares <= 1 || walk.Share{Index: j.Share, Of: j.Shares}.Has(dir.path())
 }
 
 // fail reports a name, unless the whole job has been ended.

@@ -118,7 +118,7 @@ func (j *Job) findLatecomers(ctx context.Context) *latecomers {
 		if _, unentered := j.listings.unentered.Load(f.from.path()); unentered {
 			unchanged = false
 		}
-		entries = slices.DeleteFunc(entries, func(e *entry) bool { return j.excluded.match(e.name) || e.from == nil && e.err == nil })
+		entries = slices.DeleteFunc(entries, func(e *entry) bool { return j.excluded.Match(e.name) || e.from == nil && e.err == nil })
 		if j.checkSeen(ctx, late, f.from, err); !unchanged {
 			f.to = j.findCopy(ctx, f.from)
 		}
@@ -138,7 +138,7 @@ func (j *Job) findLatecomers(ctx context.Context) *latecomers {
 		})
 		for _, e := range entries {
 			if ctx.Err() == nil && e.err == nil && e.from.IsDir() && !j.deletions.blocked[e.from.path()] && !j.isSameFolder(ctx, e.from, j.tops.to) {
-				j.descend(&tasks, func() { search(&folder{from: e.from, only: e.only()}) })
+				j.folders.Descend(&tasks, func() { search(&folder{from: e.from, only: e.only()}) })
 			}
 		}
 	}

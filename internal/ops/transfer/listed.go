@@ -28,7 +28,7 @@ func (j *Job) checkLeadsOn(ctx context.Context, e *entry) bool {
 // noteExcluded names the listed paths that an excluded name cuts off.
 func (j *Job) noteExcluded(dir *node, only *Selection) {
 	for _, name := range only.names() {
-		if j.excluded.match(name) {
+		if j.excluded.Match(name) {
 			for _, end := range only.at(name).ends(&node{parent: dir, name: name}) {
 				j.pass(end, "it is listed, but excluded")
 			}

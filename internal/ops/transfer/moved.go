@@ -68,7 +68,7 @@ func (j *Job) replaceWaiting(ctx context.Context, waiting []*entry) {
 		}
 	}
 	for f, entries := range due {
-		j.descend(f.walk, func() { j.startCopies(ctx, f, entries) })
+		j.folders.Descend(f.walk, func() { j.startCopies(ctx, f, entries) })
 	}
 	if len(waiting) > 0 {
 		waiting[0].folder.walk.Wait()
@@ -99,7 +99,7 @@ func (j *Job) copyMoved(ctx context.Context, waiting []deletion) {
 			for _, e := range d.doomed {
 				if path := e.old.path(); !j.deletions.sought[path] {
 					j.deletions.sought[path] = true
-					j.descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
+					j.folders.Descend(&s.tasks, func() { s.noteDoomed(ctx, new(*e.old)) })
 				}
 			}
 		}
@@ -144,7 +144,7 @@ func (s *moveSearch) noteDoomed(ctx context.Context, old *node) {
 	entries, err := j.target.list(ctx, old)
 	s.check(ctx, old, err)
 	for _, n := range entries {
-		j.descend(&s.tasks, func() { s.noteDoomed(ctx, n) })
+		j.folders.Descend(&s.tasks, func() { s.noteDoomed(ctx, n) })
 	}
 }
 
@@ -162,7 +162,7 @@ func (s *moveSearch) search(ctx context.Context, f *folder) {
 	}
 	mine := j.isMine(f.from)
 	together(entries, func(e *entry) {
-		if ctx.Err() != nil || j.excluded.match(e.name) || !s.check(ctx, f.from, e.err) || e.from == nil {
+		if ctx.Err() != nil || j.excluded.Match(e.name) || !s.check(ctx, f.from, e.err) || e.from == nil {
 			return
 		}
 		e.old = copies[e.name]
@@ -173,7 +173,7 @@ func (s *moveSearch) search(ctx context.Context, f *folder) {
 			}
 		}
 		if e.from.IsDir() {
-			j.descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: e.old, only: e.only()}) })
+			j.folders.Descend(&s.tasks, func() { s.search(ctx, &folder{from: e.from, to: e.old, only: e.only()}) })
 		} else if mayLackCopy && e.only().isWhole() && s.wants(e) {
 			s.noteUnlessCopied(ctx, e)
 		}

@@ -82,8 +82,8 @@ func (j *Job) searchSource(ctx context.Context, to *node, isIt func(from *node) 
 		}
 		entries, _ := j.listSource(ctx, &folder{from: new(*from), only: j.Only.of(from)})
 		for _, e := range entries {
-			if e.from != nil && e.from.IsDir() && !j.excluded.match(e.name) && mayLead(e.from) {
-				j.descend(&tasks, func() { search(e.from, mayLead) })
+			if e.from != nil && e.from.IsDir() && !j.excluded.Match(e.name) && mayLead(e.from) {
+				j.folders.Descend(&tasks, func() { search(e.from, mayLead) })
 			}
 		}
 	}
@@ -173,7 +173,7 @@ func mountsIn(tree side) (paths []string, _ error) {
 func (j *Job) findSelected(ctx context.Context, path string) *node {
 	dir := j.tops.from
 	for name := range strings.SplitSeq(path, "/") {
-		if dir == nil || !j.Only.of(dir).reaches(name) || j.excluded.match(name) {
+		if dir == nil || !j.Only.of(dir).reaches(name) || j.excluded.Match(name) {
 			return nil
 		}
 		dir, _ = findFolder(ctx, j.source, dir, name)

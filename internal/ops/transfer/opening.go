@@ -46,7 +46,7 @@ func (j *Job) checkMayOpen(ctx context.Context, f *folder, want *node) error {
 			if searching.Err() != nil || partialName.MatchString(old.name) {
 				continue
 			}
-			j.descend(&tasks, func() {
+			j.folders.Descend(&tasks, func() {
 				original, err := j.checkNoMoreOpen(ctx, f, from, old)
 				if err == nil && original != nil && old.IsDir() && !old.isUnfilled() {
 					err = search(original, old, covered)
@@ -66,7 +66,7 @@ func (j *Job) checkMayOpen(ctx context.Context, f *folder, want *node) error {
 // checkNoMoreOpen returns the original of a copy, which is in the folder from. A file that is to stay without one is no copy.
 func (j *Job) checkNoMoreOpen(ctx context.Context, f *folder, from, old *node) (*node, error) {
 	original, err := j.source.lookup(ctx, from, old.name)
-	if err != nil || original == nil && (!j.Delete || !j.Only.of(old).isWhole() || slices.ContainsFunc(strings.Split(old.path(), "/"), j.excluded.match)) {
+	if err != nil || original == nil && (!j.Delete || !j.Only.of(old).isWhole() || slices.ContainsFunc(strings.Split(old.path(), "/"), j.excluded.Match)) {
 		return nil, err
 	} else if original == nil {
 		return nil, fmt.Errorf("%w %q, which has yet to be deleted", errLaysBare, old.path())

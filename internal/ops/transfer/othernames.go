@@ -55,7 +55,7 @@ func (s *nameSearch) search(ctx context.Context, dir *node) {
 	entries, err := s.job.source.list(ctx, dir)
 	s.check(dir, err)
 	for _, n := range entries {
-		if s.lacking.Load() <= 0 || s.job.excluded.match(n.name) {
+		if s.lacking.Load() <= 0 || s.job.excluded.Match(n.name) {
 			continue
 		}
 		all := s.known[n.id()]
@@ -65,7 +65,7 @@ func (s *nameSearch) search(ctx context.Context, dir *node) {
 		}
 		switch all = s.known[n.id()]; {
 		case n.IsDir():
-			s.job.descend(&s.tasks, func() { s.search(ctx, n) })
+			s.job.folders.Descend(&s.tasks, func() { s.search(ctx, n) })
 		case all == nil:
 		case all[n.path()] != nil:
 			s.unmet.Add(-1)

@@ -46,7 +46,7 @@ func (j *Job) pair(ctx context.Context, f *folder) ([]*entry, error) {
 	}
 	// An entry whose type is not known may be a folder, which concerns every share.
 	concerns := func(e *entry) bool {
-		return !j.excluded.match(e.name) && (mine || f.adopted || e.err != nil || e.from != nil && (e.from.IsDir() || e.from.Type() == 0))
+		return !j.excluded.Match(e.name) && (mine || f.adopted || e.err != nil || e.from != nil && (e.from.IsDir() || e.from.Type() == 0))
 	}
 	// A share makes all the subfolders of its own folders, so that none of those seems complete too early.
 	if !mine && !f.adopted && !slices.ContainsFunc(entries, concerns) && (f.parent == nil && !j.wasProbed(f.to) || f.parent != nil && !j.isMine(f.parent.from)) {
@@ -151,7 +151,7 @@ func (j *Job) addCopies(ctx context.Context, f *folder, entries []*entry, mine b
 	for _, old := range j.sweep(ctx, f, copies) {
 		if e := byName[old.name]; e != nil {
 			e.old = old
-		} else if j.excluded.match(old.name) {
+		} else if j.excluded.Match(old.name) {
 			j.untended.add(old)
 			f.hidesCopies = true
 		} else if f.only.isWhole() {

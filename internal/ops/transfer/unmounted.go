@@ -204,7 +204,7 @@ func nameSet(nodes []*node) map[string]*node {
 // It sets excludes if it passes over an excluded name.
 func (j *Job) findLacked(ctx context.Context, from, to *node, excludes *bool) (lacked *node, compared bool, _ error) {
 	copies, err := j.target.list(ctx, to)
-	*excludes = *excludes || slices.ContainsFunc(copies, func(n *node) bool { return j.excluded.match(n.name) })
+	*excludes = *excludes || slices.ContainsFunc(copies, func(n *node) bool { return j.excluded.Match(n.name) })
 	if copies = slices.DeleteFunc(copies, func(n *node) bool { return !j.isContent(n) }); err != nil || len(copies) == 0 {
 		return nil, false, err
 	}
@@ -237,4 +237,4 @@ func (j *Job) markFolder(ctx context.Context, f *folder, mark uint64) {
 }
 
 // isContent is false of what a blank volume may have.
-func (j *Job) isContent(n *node) bool { return n.name != "lost+found" && !j.excluded.match(n.name) }
+func (j *Job) isContent(n *node) bool { return n.name != "lost+found" && !j.excluded.Match(n.name) }

@@ -62,18 +62,6 @@ func (j *Job) targetTop() *node {
 	return &top
 }
 
-// descend runs a task for a subfolder, or for a part of a folder. It never waits for a turn, so the walk goes deep before it goes wide.
-func (j *Job) descend(tasks *sync.WaitGroup, task func()) {
-	if !j.folders.TryAcquire(1) {
-		task()
-		return
-	}
-	tasks.Go(func() {
-		defer j.folders.Release(1)
-		task()
-	})
-}
-
 // start waits for a worker to take a task, which holds the folder unfinished meanwhile.
 func (j *Job) start(ctx context.Context, f *folder, task func()) {
 	f.unfinished.Add(1)
@@ -140,7 +128,7 @@ func (j *Job) copyEntries(ctx context.Context, f *folder, entries []*entry) {
 	j.startCopies(ctx, f, due)
 	for _, sub := range below {
 		f.unfinished.Add(1)
-		j.descend(f.walk, func() { j.visit(ctx, sub) })
+		j.folders.Descend(f.walk, func() { j.visit(ctx, sub) })
 	}
 }
 
