@@ -22,6 +22,8 @@ var pathCommands = []struct{ name, script string }{
 	{"warm", `shoal warm "$P" | grep 'in 1 files'`},
 	{"fsck", `shoal fsck --skip-data "$P/own"`},
 	{"audit search", `shoal audit search --path "$P" | grep "$SHOT/tex/gone"`},
+	{"du", `shoal du "$P" | grep " 1  *$SHOT/tex$"`},
+	{"find", `shoal find "$P" | grep -x "$SHOT/tex/own"`},
 	{"export", `shoal export "$P" $W/out$N && test -e $W/out$N/own`},
 	{"import", `shoal import $W/in "$P" && rm $M$SHOT/tex/imported`},
 	{"clone", `shoal clone "$P" /copy$N && test -e $M/copy$N/own`},

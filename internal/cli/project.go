@@ -159,9 +159,11 @@ func listProjectsCommand() *cobra.Command {
 }
 
 func printJSON(out io.Writer, value any) error {
-	encoder := json.NewEncoder(out)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err == nil {
+		_, err = fmt.Fprintln(out, jsonAsText(string(encoded)))
+	}
+	return err
 }
 
 func printProjects(out io.Writer, list []admin.Project) error {

@@ -9,7 +9,7 @@ import (
 
 // harmless has the last words of the commands that remove, replace and stop nothing. Only these and groups are ever suggested,
 // since a suggestion is followed with the arguments that were meant for another command.
-var harmless = []string{"status", "top", "version", "list", "diff", "search", "fsck", "warm", "flush", "mount", "clone", "create", "issue", "bill", "up", "run"}
+var harmless = []string{"status", "top", "version", "list", "diff", "search", "du", "find", "fsck", "warm", "flush", "mount", "clone", "create", "issue", "bill", "up", "run"}
 
 func unknownCommand(parent *cobra.Command, name string) error {
 	parent.SuggestionsMinimumDistance = min(2, len(name)/2)

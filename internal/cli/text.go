@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -28,4 +30,22 @@ func asLines(text string) string {
 		lines[i] = asText(line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// jsonAsText escapes what the encoder leaves in a string though a terminal may act on it, such as U+009B. The value stays the same.
+func jsonAsText(encoded string) string {
+	if !strings.ContainsFunc(encoded, func(r rune) bool { return r > '~' }) {
+		return encoded
+	}
+	var out strings.Builder
+	for _, r := range encoded {
+		if r == '\n' || strconv.IsGraphic(r) {
+			out.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&out, `\u%04x`, unit)
+		}
+	}
+	return out.String()
 }

@@ -7,15 +7,12 @@ import (
 	"io"
 	"path"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -96,7 +93,7 @@ func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
 	flags.BoolVar(&c.job.Verify, "verify", false, "also read every file back, compare its bytes, and copy it again if they differ")
 	flags.BoolVar(&c.job.DryRun, "dry-run", false, "change nothing, and print what would be changed; with --verify, fail if anything would")
 	flags.BoolVarP(&c.verbose, "verbose", "v", false, "print each change")
-	flags.StringVar(&c.share, "share", "", "do only this `part` of the work, such as 2/8 on the second of eight machines")
+	flags.StringVar(&c.share, "share", "", shareUsage)
 	flags.StringVar(&c.list, "list", "", "look only at the paths in this `file`, and at all below them; one a line or ended by NUL, and - is standard input")
 	flags.StringArrayVar(&c.job.Exclude, "exclude", nil, "neither copy nor delete names that match this `pattern` of the shell, such as '*.tmp'; may be repeated")
 	flags.StringVar(&c.zone, "zone", "", "this machine's `zone`, whose nodes it then reads from")
@@ -105,14 +102,11 @@ func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
 
 // configure turns the flags into the job's options.
 func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
-	if cmd.Flags().Changed("share") {
-		first, second, _ := strings.Cut(c.share, "/")
-		number, _ := strconv.Atoi(first) // Zero is refused.
-		c.job.Shares, _ = strconv.Atoi(second)
-		if c.job.Share = number - 1; number < 1 || number > c.job.Shares {
-			return fmt.Errorf("--share %q is no part: for eight machines, give them 1/8 to 8/8", c.share)
-		}
+	share, err := parseShare(cmd, c.share)
+	if err != nil {
+		return err
 	}
+	c.job.Share, c.job.Shares = share.Index, share.Of
 	if c.job.DeleteFolders && !c.job.Delete {
 		return errors.New("--delete-folders only widens --delete, so give both")
 	}
@@ -153,38 +147,12 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 	if err := c.configure(cmd, args); err != nil {
 		return misuse(cmd, err)
 	}
-	credential, err := c.target.clientCredential(cmd)
-	if err != nil {
-		return err
-	}
-	user, err := fsclient.ProcessUser()
-	if err != nil {
-		return err
-	}
 	began, counts := time.Now(), &c.job.Counts
-	err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
-		if ends := credential.Identity().Expires; ends != 0 { // From then on each file would fail with a bare EACCES.
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(ends, 0), errors.New("the credential has expired, so ask for a new one"))
-			defer cancel()
-		}
-		show("reaching the cluster")
-		client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: c.target.addrs, Credential: credential, Zone: ident.Zone(c.zone), Background: true})
-		if err != nil {
+	err := c.target.inBackground(cmd, ident.Zone(c.zone), func() string { return describeTransfer(counts, began) }, func(ctx context.Context, as backgroundClient) (err error) {
+		if args[c.pathAt], err = locateOutsideMounts(ctx, trees.NewJob(as.client, as.user), as.credential, args[c.pathAt]); err != nil {
 			return err
 		}
-		defer client.Close()
-		if args[c.pathAt], err = locateOutsideMounts(ctx, trees.NewJob(client, user), credential, args[c.pathAt]); err != nil {
-			return err
-		}
-		showing, stop := context.WithCancel(ctx)
-		defer stop()
-		go func() {
-			for clock.Sleep(showing, redrawEvery) == nil {
-				show(describeTransfer(counts, began))
-			}
-		}()
-		if err = c.run(&c.job, ctx, client, user, args[0], args[1]); err != nil && ctx.Err() != nil {
+		if err = c.run(&c.job, ctx, as.client, as.user, args[0], args[1]); err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w: repeat the command to finish it", context.Cause(ctx))
 		}
 		return err
