@@ -190,6 +190,8 @@ func (l *local) describe(_ context.Context, n *node) error {
 		if follow {
 			if err := n.stat(dir, ""); err != nil {
 				return err
+			} else if kind, _ := l.kindOf(dir, n.device); kind == unix.OVERLAYFS_SUPER_MAGIC {
+				n.born = 0 // It makes a folder anew at its first change.
 			}
 			return cmp.Or(l.checkShowsACLs(n.device, name), l.readXattrs(n, name, unix.Listxattr, unix.Getxattr, buf))
 		}
@@ -303,6 +305,19 @@ func (l *local) open(ctx context.Context, file *node) (contents, error) {
 	return opened, err
 }
 
+// kindOf returns the magic number of a descriptor's file system.
+func (l *local) kindOf(fd int, device uint64) (_ uint32, known bool) {
+	if kind, known := l.kinds.Load(device); known {
+		return kind.(uint32), true
+	}
+	var fs unix.Statfs_t
+	if unix.Fstatfs(fd, &fs) != nil {
+		return 0, false
+	}
+	l.kinds.Store(device, uint32(fs.Type))
+	return uint32(fs.Type), true
+}
+
 // A direct write stamps its file first, and a reader cannot wait for it. One is taken to be over after longestStall, and a second
 // for each slowestWrite bytes that it can have. Linux cuts a write off at largestWrite.
 const longestStall, slowestWrite, largestWrite = 2 * time.Minute, 1 << 20, 2 << 30
@@ -313,16 +328,11 @@ func (l *local) settle(fd int, file *node, age time.Duration) bool {
 	if age.Abs() < longestStall+time.Duration(min(file.Size, largestWrite)/slowestWrite)*time.Second {
 		return false
 	}
-	kind, known := l.kinds.Load(file.device)
+	kind, known := l.kindOf(fd, file.device)
 	if !known {
-		var fs unix.Statfs_t
-		if unix.Fstatfs(fd, &fs) != nil {
-			return false
-		}
-		kind = uint32(fs.Type)
-		l.kinds.Store(file.device, kind)
+		return false
 	}
-	switch kind.(uint32) {
+	switch kind {
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC: // Their pages are never clean.
 		return false
 	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:

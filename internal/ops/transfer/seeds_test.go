@@ -148,6 +148,56 @@ func playSeed(s studio, seed uint64) {
 	p.publishBeforeShares()
 	if !p.exports {
 		p.loseMount()
+		for range 3 {
+			p.repeatUnconfirmed()
+		}
+	}
+}
+
+// repeatUnconfirmed swaps a folder's files for strays. What a dry run without DeleteFolders then refuses to delete must outlast
+// any number of such runs, also ones that fail, are killed or do not delete.
+func (p *play) repeatUnconfirmed() {
+	p.change(p.source, 10)
+	p.writes++
+	p.must(p.source.WriteFile(p.source.at(fmt.Sprint("not empty", p.writes)), nil, 0o644))
+	p.must(p.start(p.ctx, newOutcome(deleting)))
+	now := p.source.picture()
+	folder := path.Dir(p.pickPath(now, isFile))
+	for _, file := range slices.Sorted(maps.Keys(now)) {
+		if path.Dir(file) == folder && !isFolder(now[file]) && !p.oneIn(5) {
+			p.must(p.source.RemoveAll(p.source.at(file)))
+		}
+	}
+	for range 1 + p.random.IntN(12) {
+		p.writes++
+		if stray := p.source.at(path.Join(folder, fmt.Sprint("stray", p.writes))); p.oneIn(3) {
+			p.must(p.source.Mkdir(stray, 0o755))
+		} else {
+			p.must(p.source.WriteFile(stray, nil, 0o644))
+		}
+	}
+	r := &run{early: p.source.picture(), before: p.target.picture()}
+	dry := p.inUnconfirmed(transfer.Options{Delete: true, DryRun: true}, "old", "/show")
+	p.story = p.story[:0]
+	for round := range 4 {
+		trouble := func(n int) bool { return round < 2 && p.oneIn(n) }
+		shares := 1 + p.random.IntN(3)
+		for _, share := range p.random.Perm(shares) {
+			o := newOutcome(transfer.Options{Delete: !trouble(4), Share: share, Shares: shares})
+			ctx, kill := context.WithCancel(p.ctx)
+			quirks, mishap := p.drawQuirks(r, kill, func(n int) bool { return n > 5 && trouble(2) }) // Nothing moves.
+			o.DeleteFolders = false
+			o.GiveSource(quirks)
+			err := p.start(ctx, o)
+			kill()
+			p.story = append(p.story, fmt.Sprintf("share %d of %d, delete %v, %s: changes %q, failures %q, error %v", share, shares, o.Delete, mishap, o.changed, o.failed, err))
+		}
+	}
+	after := p.target.picture()
+	for file := range r.before {
+		if _, stays := after[file]; !stays && !slices.Contains(dry.changed, fmt.Sprint(transfer.Deleted, " ", file)) {
+			p.Fatalf("a repeat has deleted %s, though the first run would fail with %q\n%s", file, dry.failed, strings.Join(p.story, "\n"))
+		}
 	}
 }
 

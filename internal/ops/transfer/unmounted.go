@@ -17,15 +17,22 @@ import (
 )
 
 // A folder whose mount is missing looks like one that has lost its files, so an import gives each folder's copy a fingerprint that
-// says what it was made from. That of a mount is odd, and has the number of its root. Another tool's copy has none.
+// says what it was made from. Its upper half is the origin of unproven.go. Its lower half is the mark, which for a mount is odd and
+// has the number of its root. Another tool's copy has neither.
 const (
-	// plainMark is for a copy of some folder that is no mount. originMark says of which.
+	// plainMark is for a copy of some folder that is no mount.
 	plainMark = 2
 	// strangerMark is for a copy that had no fingerprint, and whose entries seemed to come from another folder.
 	strangerMark = 4
 )
 
-func mountMark(root *node) uint64 { return uint64(root.Ino)<<1 | 1 }
+func mountMark(root *node) uint32 { return uint32(root.Ino)<<1 | 1 }
+
+func folderPrint(origin, mark uint32) uint64 { return uint64(origin)<<32 | uint64(mark) }
+
+func (n *node) origin() uint32 { return uint32(n.Original >> 32) }
+
+func (n *node) folderMark() uint32 { return uint32(n.Original) }
 
 func (n *node) hasMountMark() bool { return n.Original&1 != 0 }
 
@@ -114,7 +121,7 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	if _, imports := j.bare.target.(*cluster); !imports {
 		return nil
 	}
-	why, had := j.whyMount(f.to), f.to.Original
+	why, had := j.whyMount(f.to), f.to.folderMark()
 	// Neither sign is proof alone. A bare folder can be bound into a container, or have the number of the volume's root.
 	sameRoot := had == mountMark(f.from)
 	switch {
@@ -122,13 +129,13 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 		j.markFolder(ctx, f, mountMark(f.from))
 		return nil
 	case j.isFormerMount(f.to):
-		j.markFolder(ctx, f, originMark(f.from))
+		j.markFolder(ctx, f, plainMark)
 		return nil
 	case sameRoot && !j.lacksAllNames(ctx, f): // It is the volume, which another machine or a snapshot need not show as a mount.
 		return nil
 	case why == "" && had != strangerMark && (had != 0 || !j.isStranger(ctx, f)):
 		if f.made { // A mark goes with the folder's attributes, and so costs no change.
-			f.from.mark = originMark(f.from)
+			f.from.mark = folderPrint(originOf(f.from), plainMark)
 		} else if had == 0 && f.counts {
 			f.from.mark = plainMark
 		}
@@ -151,7 +158,7 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	case j.isMount(f):
 		j.markFolder(ctx, f, mountMark(f.from))
 	default:
-		j.markFolder(ctx, f, originMark(f.from))
+		j.markFolder(ctx, f, plainMark)
 	}
 	return nil
 }
@@ -227,13 +234,27 @@ func (j *Job) isMount(f *folder) bool {
 	return f.from.isMountRoot || f.parent != nil && f.from.device != f.parent.from.device
 }
 
-// markFolder passes over a failure, since a user may import into a folder of another's.
-func (j *Job) markFolder(ctx context.Context, f *folder, mark uint64) {
-	if c := j.bare.target.(*cluster); !j.DryRun && f.to.Original != mark {
-		if _, err := c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: f.to.Ino, Mtime: &f.to.Mtime, Original: mark}); err == nil {
-			f.changed.Store(true)
-		}
+// markFolder keeps an old copy's origin. It leaves such a copy to its own share, which may be changing that, unless it finds a stranger.
+// It passes over a failure, since a user may import into a folder of another's.
+func (j *Job) markFolder(ctx context.Context, f *folder, mark uint32) {
+	if f.made {
+		_ = j.setFolderPrint(ctx, f, folderPrint(originOf(f.from), mark))
+	} else if f.counts || mark == strangerMark {
+		_ = j.setFolderPrint(ctx, f, folderPrint(f.to.origin(), mark))
 	}
+}
+
+func (j *Job) setFolderPrint(ctx context.Context, f *folder, fingerprint uint64) error {
+	if j.DryRun || f.to.Original == fingerprint {
+		return nil
+	}
+	c := j.bare.target.(*cluster)
+	_, err := c.client.SetAttr(ctx, c.user, fsop.SetAttr{Ino: f.to.Ino, Mtime: &f.to.Mtime, Original: fingerprint})
+	if err == nil {
+		f.to.Original = fingerprint
+		f.changed.Store(true)
+	}
+	return err
 }
 
 // isContent is false of what a blank volume may have.

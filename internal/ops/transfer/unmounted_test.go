@@ -104,6 +104,71 @@ func TestOrdinaryRemovalsNeedNoConfirmation(t *testing.T) {
 	})
 }
 
+func TestStraysThatAnImportHasCopiedDoNotOutweighWhatIsLost(t *testing.T) {
+	for _, first := range []transfer.Options{deleting, plain, {Share: 0, Shares: 2}, {Share: 1, Shares: 2}, {Delete: true, FormerMounts: []string{"show"}}} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("mkdir show; touch show/frame show/notes")
+			s.in(plain)
+			s.sh("rm show/*; cd show; touch a b c; mkdir d1 d2 d3 d4 d5 d6 d7 d8")
+			for range 2 {
+				s.inUnconfirmed(first, "old", "/show")
+			}
+			s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, []string{"show"})
+			s.stat("show/frame")
+			s.in(deleting)
+			s.sh("rm show/a")
+			s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, nil)
+		})
+	}
+}
+
+func TestAMountPassesOnlyForTheFolderThatItShows(t *testing.T) {
+	for before, wasMounted := range map[string]bool{"touch show/a show/b show/frame": false, "touch ../volume/a ../volume/b ../volume/frame": true} {
+		withStudio(t, withACLs, func(s studio) {
+			if s.sh("mkdir show ../volume; " + before); wasMounted {
+				s.whileVolumeIsMounted(func() { s.in(plain) })
+			} else {
+				s.in(plain)
+			}
+			s.sh("sleep .02; cd ..; rm -r volume; mkdir volume; touch volume/a volume/b") // On ext4 it mostly gets its former number.
+			s.whileVolumeIsMounted(func() {
+				for range 2 {
+					s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, []string{"show"})
+				}
+				s.stat("show/frame")
+				s.in(transfer.Options{Delete: true, FormerMounts: []string{"show"}})
+				s.sh("rm show/a")
+				s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, nil)
+			})
+		})
+	}
+}
+
+func TestARemovalFromAnOverlayNeedsNoConfirmation(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("cd ..; mkdir -p low/show up work; touch low/show/a low/show/b low/show/junk")
+		if err := unix.Mount("overlay", s.local("old"), "overlay", 0, fmt.Sprintf("lowerdir=%[1]s/low,upperdir=%[1]s/up,workdir=%[1]s/work", s.dir)); err != nil {
+			s.Skip("it needs an overlay:", err)
+		}
+		defer func() { s.must(unix.Unmount(s.local("old"), unix.MNT_DETACH)) }()
+		s.in(plain)
+		s.sh("sleep .02; rm show/junk")
+		s.wantChanges(s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, nil), "delete show/junk", "update show")
+	})
+}
+
+func TestOneConfirmationIsEnoughForACopyWithAnExcludedName(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.must(s.worker.Mkdir("show", 0o755), s.worker.WriteFile("show/.DS_Store", nil, 0o644))
+		s.sh("touch a b junk")
+		options := transfer.Options{Delete: true, Exclude: []string{".DS_Store"}}
+		s.in(options)
+		s.sh("rm junk")
+		s.wantFailures(s.inUnconfirmed(options, "old", "/show"), nil, nil)
+		s.stat(".DS_Store")
+	})
+}
+
 func TestAStrayFileDoesNotPassForAMissingMount(t *testing.T) {
 	withStudio(t, withACLs, func(s studio) {
 		s.sh("mkdir show ../volume; touch show/stray ../volume/frame")
