@@ -4,7 +4,6 @@ package hosts
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -79,7 +78,8 @@ func (b *Book) ask(host string) ([]string, *question) {
 	return b.known[host], b.asking[host]
 }
 
-// answer gives an earlier answer up only for a newer one, or when a name server says that the name is gone.
+// answer gives an earlier answer up only for a newer one. "No such host" may only be the verdict on a bare name, after the zone
+// of the search domain has failed.
 func (b *Book) answer(host string, q *question) {
 	lookUp := b.LookUp
 	if lookUp == nil {
@@ -90,8 +90,6 @@ func (b *Book) answer(host string, q *question) {
 	defer b.mu.Unlock()
 	if err == nil {
 		b.known[host] = withBothFamiliesFirst(ips)
-	} else if failure, is := errors.AsType[*net.DNSError](err); is && failure.IsNotFound {
-		delete(b.known, host)
 	}
 	q.ips, q.err = b.known[host], err
 	delete(b.asking, host)

@@ -76,7 +76,22 @@ func TestANameIsFollowedAndOutlivesItsServers(t *testing.T) {
 		s.says.Store(&answer{after: time.Second, err: &net.DNSError{Err: "no such host", IsNotFound: true}})
 		s.want("[192.0.2.3:7460]", 100*time.Millisecond)
 		time.Sleep(time.Second)
-		s.want("[]", time.Second)
+		s.want("[192.0.2.3:7460]", 100*time.Millisecond)
+	})
+}
+
+func TestNoSuchHostFailsOnlyANameThatHasHadNoAnswer(t *testing.T) {
+	withServers(t, func(s *servers) {
+		unknown := &answer{err: &net.DNSError{Err: "no such host", IsNotFound: true}}
+		s.says.Store(unknown)
+		s.want("[]", 0)
+		s.says.Store(&answer{ips: []string{"192.0.2.1"}})
+		s.want("[192.0.2.1:7460]", 0)
+		s.says.Store(unknown)
+		s.want("[192.0.2.1:7460]", 0)
+		if known := s.Known([]string{farm}); len(known) != 1 {
+			s.Errorf("a successor would inherit %v", known)
+		}
 	})
 }
 
