@@ -162,9 +162,17 @@ func (s *Series) trim(flushed ident.Pos) {
 }
 
 // Before returns the latest time before which the shard acknowledged no change after a position. It is zero if no mark tells.
+// It passes over a time that is ahead of one by which the log had gone beyond that position, since one of the two is wrong.
 func (s *Series) Before(through ident.Pos) (bound time.Time) {
-	for _, m := range s.Marks {
-		if at := m.Time(); m.Pos <= through && at.After(bound) {
+	var beyond time.Time
+	for _, m := range slices.Backward(s.Marks) {
+		switch at := m.Time(); {
+		case at.IsZero():
+		case m.Pos > through:
+			if beyond.IsZero() || at.Before(beyond) {
+				beyond = at
+			}
+		case at.After(bound) && (beyond.IsZero() || !clock.IsAhead(at, beyond)):
 			bound = at
 		}
 	}

@@ -42,6 +42,18 @@ func TestAMomentOfTheWritersWrongCalendarDoesNotOverstateLater(t *testing.T) {
 	}
 }
 
+func TestACheckpointsWrongTimeDoesNotVouchForLaterChangesOnceItHasPassed(t *testing.T) {
+	var s Series
+	for n := 1; n <= 3; n++ {
+		s.Take(Report{Latest: At(ident.Pos(10*n), second(n))}, second(n))
+	}
+	s.Add(At(15, second(3600)))
+	s.Doubt(second(7200))
+	if bound := s.Before(25); !bound.Equal(second(2)) {
+		t.Errorf("the bound is %v late", bound.Sub(second(2)))
+	}
+}
+
 func TestWritersKeepEachOthersMarksAndOutliveDamage(t *testing.T) {
 	ctx, b, c := t.Context(), bucket.NewMemory(bucket.MemoryOptions{}), &config.Config{Cluster: 1, Shards: make([]config.Shard, 1)}
 	writers := []*Writer{NewWriter(b), NewWriter(b)}
