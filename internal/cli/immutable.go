@@ -41,9 +41,10 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 			if err != nil {
 				return err
 			}
-			fix, outcome := (*fsclient.Client).MakeImmutable, "%q is immutable.\n"
+			var mutable []string
+			outcome := "%q is immutable.\n"
 			if whenReadOnly {
-				fix, outcome = (*fsclient.Client).MakeImmutableWhenReadOnly, "Files in %q become immutable once they are closed and have no write permission.\n"
+				outcome = "Files in %q become immutable once they are closed and have no write permission.\n"
 			}
 			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
 				show("reaching the cluster")
@@ -75,7 +76,12 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 						show(fmt.Sprintf("about %s files are done, and must then reach the bucket", humanize.Comma(int64(inner.Stats().Requests))))
 					}
 				}()
-				if err = fix(inner, ctx, user, top.Ino); err == nil {
+				if whenReadOnly {
+					mutable, err = inner.PublishTree(ctx, user, top.Ino)
+				} else {
+					err = inner.MakeImmutable(ctx, user, top.Ino)
+				}
+				if err == nil {
 					err = inner.StorePath(ctx, dir.Ino)
 				}
 				if below, is := errors.AsType[*fs.PathError](err); is {
@@ -85,6 +91,9 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 			})
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), outcome, path.Clean(args[0]))
+				for _, file := range mutable {
+					fmt.Fprintf(cmd.ErrOrStderr(), "%q is read-only, but stays mutable: its maker may still have it open, or it has lost a write.\n", path.Join(args[0], file))
+				}
 			}
 			return err
 		},

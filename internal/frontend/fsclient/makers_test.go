@@ -28,6 +28,27 @@ func TestTheReadOnlyFileOfAnInterruptedMakerIsPublishedOnlyOnRequest(t *testing.
 	})
 }
 
+func TestPublishingNamesTheReadOnlyFilesThatItLeavesMutable(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		dir := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "published", Mode: syscall.S_IFDIR | 0o755})).Ino
+		create := func(name string, mode uint32) ident.Ino {
+			return must(p.a.Create(ctx, root, fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFREG | mode})).Ino
+		}
+		create("finished", 0o444)
+		create("writable", 0o644)
+		p.want(p.a.MakeImmutableWhenReadOnly(ctx, root, dir), nil)
+		open, abandoned := p.a.Open(create("open", 0o444)), p.a.Open(create("abandoned", 0o444))
+		defer open.Close()
+		open.BeMaker()
+		abandoned.BeMaker()
+		p.want(abandoned.NoteInterrupted(ctx), nil)
+		abandoned.Close()
+		if mutable := must(p.b.PublishTree(ctx, root, dir)); len(mutable) != 1 || mutable[0] != "open" {
+			p.Errorf("the files that are named are %q", mutable)
+		}
+	})
+}
+
 func TestTheCloseOfAFileThatIsGoneFailsOnlyIfItWasWritten(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
 		made := must(p.b.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "wood", Mode: syscall.S_IFREG | 0o444}))

@@ -30,25 +30,32 @@ var testHookListing = func(ident.Ino) {}
 // MakeImmutableWhenReadOnly gives fsop.WhenReadOnly to a tree, as MakeImmutable gives the rest. It fails with EAGAIN if it
 // cannot keep up with renames.
 func (c *Client) MakeImmutableWhenReadOnly(ctx context.Context, user fsop.User, top ident.Ino) error {
+	_, err := c.PublishTree(ctx, user, top)
+	return err
+}
+
+// PublishTree is MakeImmutableWhenReadOnly. It also returns, in order, the paths of the read-only files that it has left mutable.
+func (c *Client) PublishTree(ctx context.Context, user fsop.User, top ident.Ino) (mutable []string, _ error) {
 	if err := c.checkFixable(ctx, user, top, func(ident.Ino) fsop.Fixity { return fsop.WhenReadOnly }); err != nil {
-		return err
+		return nil, err
 	}
-	p := &publishing{fixer: c.newFixer(user), folders: map[ident.Ino]*walkedFolder{}, links: map[ident.Ino]*metLinks{}}
+	p := &publishing{fixer: c.newFixer(user), folders: map[ident.Ino]*walkedFolder{}, links: map[ident.Ino]*metLinks{}, mutable: map[ident.Ino]string{}}
 	err := c.walk(ctx, topOf(top), true, p.visit)
 	for _, step := range []func(context.Context) error{p.catchUp, p.awaitMakers, p.storeAll} {
 		if err == nil {
 			err = step(ctx)
 		}
 	}
-	return err
+	return slices.Sorted(maps.Values(p.mutable)), err
 }
 
-// publishing is the state of one MakeImmutableWhenReadOnly. The fixer's mu guards it.
+// publishing is the state of one PublishTree. The fixer's mu guards it.
 type publishing struct {
 	*fixer
 	folders  map[ident.Ino]*walkedFolder
 	links    map[ident.Ino]*metLinks
 	unclosed []ident.Ino
+	mutable  map[ident.Ino]string // It has the paths of the read-only files that were not immutable at the last look.
 }
 
 type walkedFolder struct {
@@ -107,6 +114,7 @@ func (p *publishing) visit(ctx context.Context, at listed) (list bool, _ error) 
 			testHookListing(at.Ino)
 			return p.enter(&walkedFolder{at.Ino, at.path, attr.DataVersion}), nil
 		default:
+			p.noteMutable(at.path, &attr)
 			return false, p.countLink(ctx, at.dir, &attr)
 		}
 	}
@@ -122,6 +130,14 @@ func (p *publishing) mark(ctx context.Context, op fsop.Fix) (fsop.Attr, error) {
 		p.unclosed = append(p.unclosed, op.Ino)
 	}
 	return attr, err
+}
+
+func (p *publishing) noteMutable(path string, file *fsop.Attr) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if delete(p.mutable, file.Ino); file.Type() == syscall.S_IFREG && file.Mode&0o222 == 0 && !file.IsImmutable() {
+		p.mutable[file.Ino] = path
+	}
 }
 
 func (p *publishing) hasEntered(ino ident.Ino) bool {
@@ -267,7 +283,12 @@ func (p *publishing) awaitMakers(ctx context.Context) error {
 		for _, ino := range again {
 			now, err := p.stat(ctx, ino)
 			if err == nil && now.Fixed&fsop.WhenReadOnly != 0 { // Otherwise it has left.
-				_, err = p.mark(ctx, fsop.Fix{Ino: ino, UnmovedSince: now.Version})
+				var attr fsop.Attr
+				if attr, err = p.mark(ctx, fsop.Fix{Ino: ino, UnmovedSince: now.Version}); err == nil {
+					p.noteMutable(p.mutable[ino], &attr)
+				}
+			} else {
+				delete(p.mutable, ino)
 			}
 			if err != nil && !errors.Is(err, syscall.ESTALE) {
 				return err
