@@ -54,7 +54,11 @@ A node that has seen no snapshot since its start believes its calendar, so a sta
 
 ## What is left
 
-- `finalize --after`, `slow --for` and `--expires` turn a duration into a time on the operator's machine. If that calendar is wrong, so is the end. `status` and the lists show it.
-- Rule 2 believes the calendar that a process starts with, and any that lasts a day.
-- A salvage can discount a checkpoint's wrong time only while that is still to come. The shard's next checkpoint replaces it.
-- A salvage compares two nodes' times to tell whether a restored configuration is out of date. That was read, and not changed.
+A second reader, a model, went through the four points that were left. One could be narrowed, and all are now [assumptions](../docs/manual/guarantees.md#what-may-fail-and-what-is-assumed). Only the last was tested, and the others were judged by reading.
+
+| What | Its harm | Why it stays |
+| --- | --- | --- |
+| `finalize --after`, `slow --for` and `--expires` turn a duration into a time on the operator's machine. | The end is wrong, and an early finalizing closes the way back. No data is lost. | A node's calendar is no surer, and a credential can be issued with no node running. `status` and the lists show the end. |
+| Rule 2 believes the calendar that a process starts with, and any that lasts a day. | It can cost one snapshot early, freeze a silent maker's file, or drop the outcome of a killed removal. | A new process cannot tell a wrong calendar from a long stop. |
+| A salvage compares two nodes' times to tell whether the history is out of date. | It needs the configuration and the watermarks lost. If a seal's time is too early, a later run is passed over, which the report says. If it is too late, an undone run comes back. | Two runs from one backup share their epochs and positions, so only time orders them. To discount a future seal would swap the second harm for the first. |
+| A salvage discounted a checkpoint's wrong time only while that was still to come. | It vouched for changes that it had lost. | [It now also goes by the later watermarks](bugs/G34-a-wrong-time-that-has-passed.md). Without one, nothing contradicts the time. |

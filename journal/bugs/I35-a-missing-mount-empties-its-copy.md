@@ -55,3 +55,5 @@ A snapshot before each deletion was passed over, since the loss would stay silen
 A few files that have left the very folder which was copied are still deleted from the copy. That is the option's purpose, and `rsync --delete` does so in every case above.
 
 **Its tests** are the first four of `unmounted_test.go`. Each was seen to fail without the fix, and the fourth also shows that ordinary removals need no flag. The other tests and the seeds give the flag, so that they still try the earlier guards.
+
+A tester then found [G30](G30-a-repeat-deletes-what-an-import-has-kept.md), [G31](G31-any-mount-passes-for-the-origin.md) and [G32](G32-an-import-refuses-plain-removals.md) in it, whose fixes have changed the mark and the second row.
