@@ -42,7 +42,8 @@ Those are 408, 409, 412, 429, the SDK's throttling codes, `RequestTimeout`, `Inc
 | 403 `QuotaExceeded` | Ceph RGW, Versity | RGW's table of S3 errors; versity/versitygw pull request 503 |
 | `ObjectQuotaExceeded` | NooBaa | noobaa/noobaa-core pull request 8668 |
 
-SeaweedFS has answered 500 when it was out of volumes, and Ozone for a quota. Nothing tells that from a passing fault, so a command goes on trying and logs the store's words.
+SeaweedFS has answered 500 when it was out of volumes, and Ozone for a quota. So does MinIO if its disk fills during a PUT, though its message then names the cause ([G41](bugs/G41-a-store-that-fails-every-try.md)).
+Only time tells the rest from a passing fault, so a command ends once one request has got such an answer at each try for two minutes. A repeat of the command goes on where it was. Throttling and silence do not count.
 
 A command gives a refusal the eight tries that denied keys get, since a new policy takes seconds to spread. Nodes differ on purpose: only denied keys and an archived object end a request, and their data stays in the journals.
 `shoal flush` and `shoal stop` wait for those nodes. Ceph's quota used to pass for denied keys, and so blamed the wrong thing.

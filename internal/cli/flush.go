@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +20,7 @@ func flushCommand() *cobra.Command {
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.administer(cmd, "Flushed.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
-				return cluster.Flush(ctx, showFlushing(show))
+				return cluster.Flush(ctx, showFlushing(show, cmd.ErrOrStderr()))
 			})
 		},
 	}), 0)
@@ -41,7 +43,7 @@ this command is interrupted the stop goes on: repeat the command to follow it, o
 				return target.resume(cmd)
 			}
 			return target.administer(cmd, "Stopped. The bucket holds everything. To bring the cluster back, run `shoal start`.", func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
-				return cluster.Stop(ctx, showFlushing(show))
+				return cluster.Stop(ctx, showFlushing(show, cmd.ErrOrStderr()))
 			})
 		},
 	}
@@ -71,8 +73,19 @@ func (r *reach) resume(cmd *cobra.Command) error {
 	})
 }
 
-func showFlushing(show func(string)) func(admin.Progress) {
+const (
+	firstExcuse = 10 * time.Second
+	excuseEvery = time.Minute
+)
+
+// showFlushing also prints what has held the command up for long. A log has no progress line, and a terminal cuts that short.
+func showFlushing(show func(string), out io.Writer) func(admin.Progress) {
+	due := time.Now().Add(firstExcuse)
 	return func(now admin.Progress) {
-		show(because(fmt.Sprintf("%s, with %s not yet in the bucket", now.Step, formatSize(now.DirtyBytes)), now.Waiting))
+		step := because(fmt.Sprintf("%s, with %s not yet in the bucket", now.Step, formatSize(now.DirtyBytes)), now.Waiting)
+		if show(step); now.Waiting != "" && time.Now().After(due) {
+			due = time.Now().Add(excuseEvery)
+			fmt.Fprintf(out, "%sStill %s\n", clearLine(out), step)
+		}
 	}
 }

@@ -18,6 +18,13 @@ const (
 	ErrUnordered Refusal = "the store does not list its keys in order, which Shoal needs for its safety: use another store"
 )
 
+// FaultError is any other failure with which the store has answered. A repeat may change it, but some stores have no other way
+// to say that they are full.
+type FaultError struct{ Answer error }
+
+func (e FaultError) Error() string { return e.Answer.Error() }
+func (e FaultError) Unwrap() error { return e.Answer }
+
 // IsRefusal reports whether err has a Refusal.
 func IsRefusal(err error) bool {
 	_, refused := errors.AsType[Refusal](err)

@@ -143,6 +143,40 @@ func TestAFullStoreEndsEachCommandWithItsCause(t *testing.T) {
 	})
 }
 
+// faulty answers each PUT of a shard's object with a fault until some time.
+type faulty struct {
+	bucket.Bucket
+	until time.Time
+}
+
+var errNoVolumes = bucket.FaultError{Answer: errors.New("InternalError: no writable volumes")}
+
+func (b faulty) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
+	if isOfAShard(key) && time.Now().Before(b.until) {
+		return "", errNoVolumes
+	}
+	return b.Bucket.Put(ctx, key, data, only)
+}
+
+func TestAStoreThatFailsEveryTryEndsEachCommandInItsOwnWords(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 6, Shards: 2}, func(s *site) {
+		s.writers(func(name string, store *bucket.Memory, command func(bucket.Bucket) error) {
+			switch name {
+			case "format", "start": // These write no object of a shard.
+				return
+			case "a later backup":
+				s.saveFrame("later").Close()
+			}
+			if err := command(faulty{store, time.Now().Add(3 * time.Minute)}); err == nil || !strings.Contains(err.Error(), errNoVolumes.Error()) {
+				s.Errorf("%s gives %v", name, err)
+			}
+			if name == "a first backup" {
+				s.ok(command(faulty{store, time.Now().Add(time.Minute)}))
+			}
+		})
+	})
+}
+
 // vanishing loses its whole bucket once an object of a shard is read.
 type vanishing struct{ bucket.Bucket }
 

@@ -35,11 +35,13 @@ const (
 
 	// deniedTries rides out the few seconds in which new keys or a new policy have reached only some of a store.
 	deniedTries = 8
+	// faultsLast is how long a store must answer each try with a fault before an impatient gateway gives up.
+	faultsLast = 2 * time.Minute
 )
 
 // gateway makes every request to the bucket: paced, bounded, timed out, and repeated until its context ends.
 // A store that keeps refusing the keys, or has archived the object, ends it sooner, with wire.BucketDenied.
-// So does any other refusal that persists, if the gateway is impatient.
+// So does any other refusal or fault that persists, if the gateway is impatient.
 type gateway struct {
 	bucket    bucket.Bucket
 	impatient bool
@@ -183,6 +185,7 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 	timeout := requestTimeout + perMiB(timeoutPerMiB, r.size)
 	fresh := true
 	var firstFailure time.Time
+	var faults faultStreak
 	backoff := retry.Backoff{First: firstBackoff, Longest: longestBackoff, Random: g.random}
 	for denied, failed, throttled := 0, 0, 0; ; {
 		err := l.send(ctx, r.size, timeout, send)
@@ -205,6 +208,9 @@ func (g *gateway) repeat(ctx context.Context, l lane, r request, send func(conte
 		case denied == deniedTries || errors.Is(err, bucket.ErrArchived):
 			g.failures.failed(r, err)
 			return g.refusal(ctx, r, err)
+		case faults.add(err) >= faultsLast && g.impatient && g.failsForAll(ctx, r, isFault):
+			g.failures.failed(r, err)
+			return g.refusal(ctx, r, fmt.Errorf("the store has failed every try for %v, so check its room and its log: %w", faultsLast, err))
 		case errors.Is(err, bucket.ErrThrottled):
 			g.throttled.Add(1)
 			throttled++

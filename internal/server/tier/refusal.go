@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -20,13 +21,36 @@ func (t *Tier) Refuses(ctx context.Context, key string) bool {
 	return errors.Is(t.gateway.probe(ctx, key), bucket.ErrDenied)
 }
 
-// isDenial reports whether a failure counts towards giving its request up. A fallible read of an object that alone is refused is
-// left to failsAlone.
+// isDenial reports whether a failure counts towards giving its request up.
 func (g *gateway) isDenial(ctx context.Context, r request, failure error) bool {
 	if denied := errors.Is(failure, bucket.ErrDenied); denied || !g.impatient || !bucket.IsRefusal(failure) {
 		return denied
 	}
-	return r.verb != "get" || ctx.Value(fallibleKey{}) == nil || bucket.IsRefusal(g.probe(ctx, r.key+absentSuffix))
+	return g.failsForAll(ctx, r, bucket.IsRefusal)
+}
+
+// failsForAll is false for a fallible read unless the key beside its object fails likewise. That read is left to failsAlone.
+func (g *gateway) failsForAll(ctx context.Context, r request, likewise func(error) bool) bool {
+	return r.verb != "get" || ctx.Value(fallibleKey{}) == nil || likewise(g.probe(ctx, r.key+absentSuffix))
+}
+
+func isFault(err error) bool {
+	_, is := errors.AsType[bucket.FaultError](err)
+	return is
+}
+
+// faultStreak times the tries of one request that the store has answered with a fault, with no other outcome between them.
+type faultStreak struct{ since time.Time }
+
+// add notes a try's failure, and returns how long the streak has lasted.
+func (s *faultStreak) add(failure error) time.Duration {
+	if !isFault(failure) {
+		s.since = time.Time{}
+		return 0
+	} else if s.since.IsZero() {
+		s.since = time.Now()
+	}
+	return time.Since(s.since)
 }
 
 // refusal is the error of a request that the store keeps denying.

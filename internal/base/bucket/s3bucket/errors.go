@@ -31,6 +31,9 @@ var (
 	mishaps = []string{"RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentChecksumMismatch"}
 )
 
+// fullDisk is in MinIO's InternalError if its disk fills during a PUT.
+const fullDisk = "no space left on device"
+
 const (
 	errNoBucket bucket.Refusal = "the store has no such bucket: check its name, or create it"
 	errRejected bucket.Refusal = "the store rejects the request as it is: check the endpoint, any proxy, and that the store supports the flags that were given"
@@ -63,6 +66,12 @@ func explainS3(err error) error {
 	}
 	if refusal := refusalOf(status, code, region); refusal != nil {
 		return fmt.Errorf("%w (%w)", refusal, err)
+	}
+	if status >= http.StatusBadRequest {
+		if strings.Contains(err.Error(), fullDisk) {
+			return fmt.Errorf("%w (%w)", bucket.ErrFull, err)
+		}
+		return bucket.FaultError{Answer: err}
 	}
 	if transport, ok := errors.AsType[*url.Error](err); ok {
 		return fmt.Errorf("cannot reach the store: check the endpoint and the network (%w)", transport.Err)
