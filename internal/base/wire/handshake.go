@@ -145,7 +145,7 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 // greetClient establishes c, or tells the client why not.
 func (s *Server) greetClient(c *serverConn) error {
 	version, text, err := readGreeting(c.tls, 1, s.version)
-	if err == nil && version < level.Previous {
+	if err == nil && version < level.Previous && !isOutdatedWorker(version, text) {
 		err = errOutdatedCaller(version)
 	}
 	refusal, refused := errors.AsType[*Error](err)
@@ -160,8 +160,11 @@ func (s *Server) greetClient(c *serverConn) error {
 			onward, text, _ = strings.Cut(rest, " ")
 		}
 		token, name, _ := strings.Cut(text, " ")
-		word, name, _ := strings.Cut(name, " ")
-		c.build, c.zone = parseBuild(word)
+		if c.build.Release = undescribedRelease; version > undescribedVersion {
+			var word string
+			word, name, _ = strings.Cut(name, " ")
+			c.build, c.zone = parseBuild(word)
+		}
 		token, named, hasLife := cutLife(token)
 		token, boot := unsign(token)
 		if refusal = s.identify(c, token, printable(name)); refusal == nil && c.from.Role == creds.Node {

@@ -74,6 +74,8 @@ type Method[Req, Resp any] struct {
 	Queues bool
 	// Reads means that the reply's payload is bytes of files, which count in the server's ReadTraffic.
 	Reads bool
+	// Echoes means that the call only tests the way to the node, so even a worker of an outdated release is answered.
+	Echoes bool
 }
 
 // message is what msgp generates for the pointer to each message type.
@@ -147,7 +149,7 @@ func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, cre
 		checkIDs = checkOfIDs(reflect.TypeFor[Req]())
 	}
 	confine := s.confiner(m.Name, m.Confined, reflect.TypeFor[Req]())
-	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, confined: m.Confined, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues, reads: m.Reads,
+	s.register(&service{id: m.ID, name: m.Name, lane: m.Lane, role: m.Role, confined: m.Confined, borrows: m.Borrows, lingers: m.Lingers, prompt: m.Inline, queues: m.Queues, reads: m.Reads, echoes: m.Echoes,
 		request: reflect.TypeFor[Req](), widest: widestElement(reflect.TypeFor[Req](), map[reflect.Type]bool{}),
 		run: func(ctx context.Context, from creds.Identity, request incoming, a answering) {
 			req := new(Req)

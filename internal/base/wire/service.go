@@ -28,6 +28,7 @@ type service struct {
 	prompt   bool
 	queues   bool
 	reads    bool
+	echoes   bool
 	request  reflect.Type
 	widest   int64 // of the structs that a request may hold
 	run      func(context.Context, creds.Identity, incoming, answering)

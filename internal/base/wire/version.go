@@ -27,6 +27,9 @@ var RuleShutOutOld = rule.Declare("once an upgrade is finalized, no node talks t
 var errOldServer = Errorf(Unreachable, "it runs the previous release, and the cluster's upgrade has been finalized")
 
 func (c *serverConn) errOldCaller() *Error {
+	if c.version < level.Previous {
+		return errOutdatedCaller(c.version)
+	}
 	return Errorf(Invalid, otherVersion+" %v, and the cluster's upgrade to level %v has been finalized: "+
 		"install the release that the cluster's nodes run", c.version, c.server.floorLevel())
 }
@@ -44,7 +47,26 @@ func BelowLevel(err error) bool {
 // errOutdatedCaller is for a caller from before the previous release. It is sent in that caller's version, so that it is shown.
 func errOutdatedCaller(version level.Level) *Error {
 	return Errorf(Invalid, otherVersion+" %d, and this node needs release %s or later: install that, rebuild programs that use "+
-		"the Go client, and run `shoal remount`, or unmount and mount again", uint8(version), level.PreviousRelease)
+		"the Go client, and send SIGUSR1 to each `shoal mount`, or unmount and mount again", uint8(version), level.PreviousRelease)
+}
+
+// The oldest mounts that nodes of the previous release serve have no Build in their greeting.
+const (
+	undescribedVersion level.Level = 3
+	undescribedRelease             = "0.3.0"
+)
+
+// isOutdatedWorker reports whether a greeting from before the previous release is that of a named client, which comes directly.
+// It may connect, and is refused all but echoes. Without those it would tell the old nodes that this one cannot be reached, and
+// they would keep it out of service.
+func isOutdatedWorker(version level.Level, greeting string) bool {
+	token, name, _ := strings.Cut(greeting, " ")
+	if version > undescribedVersion {
+		_, name, _ = strings.Cut(name, " ")
+	}
+	token, _, _ = cutLife(token)
+	_, boot := unsign(token)
+	return version >= undescribedVersion && name != "" && boot == 0 && !strings.HasPrefix(greeting, tunnelTo)
 }
 
 // versionError means that a peer has greeted in a version that this end does not take.
@@ -99,6 +121,9 @@ func (s *Server) admitVersion(c *serverConn, isNode bool) *Error {
 // shutOut reports whether a call must be refused for the connection's version. It goes by the method and not by the
 // credential, since a mount may have been given an operator's.
 func (c *serverConn) shutOut(called *service) bool {
+	if c.version < level.Previous {
+		return !called.echoes
+	}
 	return c.version < c.server.floorLevel() && (c.isNode || called.role >= creds.Admin)
 }
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -140,10 +142,39 @@ func TestAFinalizedNodeAnswersOnlyTheMountsOfThePreviousRelease(t *testing.T) {
 func TestAReleaseBeforeThePreviousIsToldTheStep(t *testing.T) {
 	for version := level.Level(1); version < level.Previous; version++ {
 		simulate(t, func(f *fixture) {
-			f.wantCode(f.rawPeer(f.Credential("older", creds.Client), byte(version)).refusal, wire.Invalid, "run `shoal remount`")
+			f.wantCode(f.rawPeer(f.Credential("older", creds.Client), byte(version)).refusal, wire.Invalid, "send SIGUSR1")
 			wire.SpeakVersion(f.node.Server, version)
 			if err := f.echo(f.client); !wire.OtherVersion(err) || !strings.Contains(err.Error(), level.ErrOutdated.Error()) {
 				f.Errorf("a call to a node of version %d gives %v", uint8(version), err)
+			}
+		})
+	}
+}
+
+func TestAnOutdatedWorkerGetsItsEchoesAndNothingElse(t *testing.T) {
+	for version, greeting := range map[byte]string{3: "token worker:1", 4: "token release=0.4.0 worker:1"} {
+		simulate(t, func(f *fixture) {
+			router := route.NewRouter(route.Options{Client: f.node.Peers, Random: ident.SeededRandom(1)})
+			defer router.Close()
+			router.Serve(f.node.Server)
+			worker := f.greetAs(f.Credential("older", creds.Client), version, greeting)
+			if worker.refusal != nil {
+				f.Fatalf("version %d cannot connect: %v", version, worker.refusal)
+			}
+			const routeEcho, hello, timedEcho = 101, 102, 104
+			empty, _ := (&wire.Empty{}).MarshalMsg(nil)
+			for method, request := range map[wire.MethodID][]byte{routeEcho: empty, hello: empty, timedEcho: msgp.AppendArrayHeader(nil, 0)} {
+				if worker.mustSend(method, uint64(method), request, 0); !worker.answered() {
+					f.Errorf("version %d is refused method %d", version, method)
+				}
+			}
+			worker.mustSend(echo.ID, 4, zeroText, 0) // This is an ordinary method.
+			f.wantCode(worker.readError(), wire.Invalid, "send SIGUSR1")
+			if got, want := f.node.Server.Builds(), fmt.Sprintf("0.%d.0", version); len(got) != 1 || got[0].Release != want {
+				f.Errorf("the node counts %+v, want one client of %s", got, want)
+			}
+			for _, other := range []string{">n:1 " + greeting, strings.Replace(greeting, "token", "token@1f", 1), strings.TrimSuffix(greeting, "worker:1")} {
+				f.wantCode(f.greetAs(f.Credential("other", creds.Node), version, other).refusal, wire.Invalid, "needs release")
 			}
 		})
 	}

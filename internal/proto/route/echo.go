@@ -9,9 +9,9 @@ import (
 )
 
 var (
-	echoMethod = wire.Method[wire.Empty, wire.Empty]{ID: 101, Name: "echo", Role: creds.ReadOnly, Confined: wire.NoFiles, Lane: wire.Probe, Borrows: true, Inline: true}
+	echoMethod = wire.Method[wire.Empty, wire.Empty]{ID: 101, Name: "echo", Role: creds.ReadOnly, Confined: wire.NoFiles, Lane: wire.Probe, Borrows: true, Inline: true, Echoes: true}
 	// helloMethod is a client's first echo from a node, over the connection that its reads and writes will use.
-	helloMethod = wire.Method[wire.Empty, wire.Empty]{ID: 102, Name: "hello", Role: creds.ReadOnly, Confined: wire.NoFiles, Lane: wire.Bulk, Borrows: true, Inline: true}
+	helloMethod = wire.Method[wire.Empty, wire.Empty]{ID: 102, Name: "hello", Role: creds.ReadOnly, Confined: wire.NoFiles, Lane: wire.Bulk, Borrows: true, Inline: true, Echoes: true}
 
 	// Large fills more than one packet of any Ethernet, even with jumbo frames. A wrong MTU lets only small ones through.
 	Large = make([]byte, 10<<10)

@@ -28,7 +28,7 @@ const (
 	controls       = 2
 )
 
-var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", Role: creds.ReadOnly, Confined: wire.NoFiles, Borrows: true, Inline: true}
+var timedMethod = wire.Method[timing, wire.Empty]{ID: 104, Name: "timed-echo", Role: creds.ReadOnly, Confined: wire.NoFiles, Borrows: true, Inline: true, Echoes: true}
 
 func (r *Router) timeEchoes() {
 	var last timing
