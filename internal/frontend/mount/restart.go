@@ -79,6 +79,8 @@ func askForRestart(dir string) error {
 	}
 	if errors.Is(err, unix.EACCES) {
 		return fmt.Errorf("%w: name a folder in it that can be read, or send SIGUSR1 to its `shoal mount`", err)
+	} else if errors.Is(err, unix.EIO) {
+		return fmt.Errorf("%w: its log says why, as when the nodes refuse its release. Send SIGUSR1 to its `shoal mount`, or unmount and mount again", err)
 	} else if err != nil {
 		return err
 	}
