@@ -88,7 +88,7 @@ func openForRestore(ctx context.Context, from, to s3bucket.Options, name string)
 	if nested && from.Endpoint == to.Endpoint {
 		return nil, nil, overlaps
 	}
-	source, err := restore.Open(ctx, backup, cmp.Or(name, restore.BegunWith(ctx, target)))
+	source, err := restore.OpenFor(ctx, backup, name, target)
 	if err != nil {
 		return nil, nil, err
 	}

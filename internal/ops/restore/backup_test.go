@@ -155,6 +155,17 @@ func TestAnInterruptedRestoreRemembersItsBackup(t *testing.T) {
 		if begun := restore.BegunWith(s.ctx, s.target); begun != name {
 			s.Errorf("the target names backup %q, and not %q", begun, name)
 		}
+		later, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
+		s.ok(err)
+		if source := must(restore.OpenFor(s.ctx, vault, "", s.target)); source.Backup != name {
+			s.Errorf("a repeat takes backup %q, and not %q", source.Backup, name)
+		}
+		must(restore.Prune(s.ctx, vault, 1, later))
+		for _, given := range []string{"", name} {
+			if _, err := restore.OpenFor(s.ctx, vault, given, s.target); !errors.Is(err, restore.ErrNotEmpty) || !strings.Contains(err.Error(), "has expired") {
+				s.Errorf("once its backup is pruned, a repeat with the name %q gives %v", given, err)
+			}
+		}
 	})
 }
 

@@ -272,6 +272,8 @@ func Backups(ctx context.Context, b bucket.Bucket) ([]string, error) {
 	return v.backups(ctx)
 }
 
+var errNoSuchBackup = errors.New("the source has no backup")
+
 // Open returns the tree in one of the Backups. Without a name it takes the newest, or else is FromStoppedBucket.
 func Open(ctx context.Context, b bucket.Bucket, name string) (*Source, error) {
 	v, err := openVault(ctx, b)
@@ -289,7 +291,7 @@ func Open(ctx context.Context, b bucket.Bucket, name string) (*Source, error) {
 	case name == "":
 		name = names[len(names)-1]
 	case !slices.Contains(names, name):
-		return nil, fmt.Errorf("the source has no backup named %q: `shoal backup --list` has the names", name)
+		return nil, fmt.Errorf("%w named %q: `shoal backup --list` has the names", errNoSuchBackup, name)
 	}
 	c, err := v.read(ctx, keptPrefix+name)
 	if err != nil {

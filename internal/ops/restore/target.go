@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -105,6 +106,16 @@ func (t *target) storeClaim(ctx context.Context, ours claim) error {
 		return errors.New("another restore has just claimed the target: let that one finish")
 	}
 	return err
+}
+
+// OpenFor is Open for a restore to a target. Without a name it takes the backup that the target was BegunWith, if there is one.
+func OpenFor(ctx context.Context, from bucket.Bucket, name string, target bucket.Bucket) (*Source, error) {
+	begun := BegunWith(ctx, target)
+	source, err := Open(ctx, from, cmp.Or(name, begun))
+	if errors.Is(err, errNoSuchBackup) && (name == "" || name == begun) {
+		return nil, notEmpty("it holds an unfinished restore of backup %q, which has expired since, or is not from this source", begun)
+	}
+	return source, err
 }
 
 // BegunWith returns the name of the backup of which a target holds an unfinished restore, if it can tell. A repeat goes on
