@@ -9,7 +9,8 @@ import (
 	"github.com/spf13/pflag"
 )
 
-var scheme = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+// scheme takes a store's address with one slash too, as a script that cleans its paths leaves it. shoal:/shot is a path.
+var scheme = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*://|(?i:s3a?|gs|https?):/)`)
 
 // mayBeAddresses has the words by which the help calls the value of a flag that is no path, and may begin like an address.
 var mayBeAddresses = []string{"URL", "ID", "name", "command"}

@@ -29,7 +29,7 @@ func checkLine(line string) (ran bool, _ error) {
 }
 
 func TestNoCommandTakesAURLForAPath(t *testing.T) {
-	lines := []string{"export /shot gs://vendor", "import sftp+x://host/shot /shot", "bench lone --mount /a,nfs://b"}
+	lines := []string{"export /shot gs://vendor", "export /shot s3:/vendor", "import sftp+x://host/shot /shot", "bench lone --mount /a,nfs://b"}
 	for _, cmd := range visibleCommands(rootCommand()) {
 		if command := strings.TrimPrefix(cmd.CommandPath(), "shoal"); !cmd.HasSubCommands() {
 			lines = append(lines, command+" s3://vendor")
@@ -49,7 +49,7 @@ func TestNoCommandTakesAURLForAPath(t *testing.T) {
 
 func TestAURLIsTakenWhereOneBelongs(t *testing.T) {
 	for _, line := range []string{
-		"export /shot ./s3://vendor", "export /shot a:b", "credential issue f --name spiffe://farm/worker",
+		"export /shot ./s3://vendor", "export /shot a:b", "warm shoal:/shot", "credential issue f --name spiffe://farm/worker",
 		"backup --to s3://a --to-endpoint http://a --bucket s3://b --endpoint http://b",
 		"restore --from s3://a --from-endpoint http://a --bucket s3://b", "__complete status --bucket s3://a --",
 	} {

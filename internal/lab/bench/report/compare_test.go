@@ -52,3 +52,11 @@ func TestRunsOfDifferentWorkAreNotCompared(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallRatioKeepsTwoDigits(t *testing.T) {
+	for x, want := range map[float64]string{0.00042: "0.00042×", 0.034: "0.034×", 0.5: "0.50×", 123: "123.00×"} {
+		if got := ratio(x); got != want {
+			t.Errorf("%v is shown as %s", x, got)
+		}
+	}
+}

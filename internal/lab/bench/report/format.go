@@ -57,7 +57,8 @@ func ratio(x float64) string {
 	if x == 0 {
 		return none
 	}
-	return fmt.Sprintf("%.2f×", x)
+	places := max(2, 1-int(math.Floor(math.Log10(x)))) // A small ratio keeps two digits.
+	return fmt.Sprintf("%.*f×", places, x)
 }
 
 // table is shown as text, HTML or Markdown. Its first column names the rows.
