@@ -121,3 +121,23 @@ func TestABatchOfTheLastReleaseThatLacksAPayloadIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestABatchWithTwoOffersOfOneLogDoesNotWaitForItself(t *testing.T) {
+	t.Parallel()
+	setup{nodes: replicas}.run(t, func(w *world) {
+		l := w.takeover("r0", replicas)
+		time.Sleep(time.Second)
+		envelope, addr, err := l.service.address(w.nodes["r1"].volume.ID())
+		w.check(err)
+		batch := &offerBatch{Envelope: envelope, Serial: 2, After: 1, Sizes: []uint32{1, 0, 1, 0}}
+		for next := range ident.Pos(2) {
+			batch.Offers = append(batch.Offers, offer{Segment: l.id, From: l.from, First: l.Last() + 1 + next, Count: 1})
+		}
+		began := time.Now()
+		answers, _, err := appendMethod.Call(w.within(time.Second), l.service.options.Peers, addr, batch, []byte("xy"))
+		w.check(err)
+		if took := time.Since(began); took >= overtakeWait || answers.Answers[1].Verdict != taken {
+			t.Errorf("the batch took %v, and its second verdict is %v", took, answers.Answers[1].Verdict)
+		}
+	})
+}

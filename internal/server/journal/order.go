@@ -14,7 +14,7 @@ func (s *Service) awaitEarlier(ctx context.Context, batch *offerBatch) {
 	var late <-chan time.Time
 	for {
 		s.mu.Lock()
-		if !slices.ContainsFunc(batch.Offers, s.comesEarly) {
+		if !s.anyComesEarly(batch.Offers) {
 			s.mu.Unlock()
 			return
 		}
@@ -35,6 +35,16 @@ func (s *Service) awaitEarlier(ctx context.Context, batch *offerBatch) {
 			return
 		}
 	}
+}
+
+// anyComesEarly goes by each log's first offer, since that fills the gap before the log's others. The caller holds mu.
+func (s *Service) anyComesEarly(offers []offer) bool {
+	for i, o := range offers {
+		if s.comesEarly(o) && !slices.ContainsFunc(offers[:i], func(before offer) bool { return before.Segment == o.Segment }) {
+			return true
+		}
+	}
+	return false
 }
 
 // comesEarly reports whether an offer leaves a gap that another batch may be about to fill. The caller holds mu.
