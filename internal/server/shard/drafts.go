@@ -11,12 +11,13 @@ import (
 // checkDrafts marks the files that a salvage has left short of a client's writes, and says which writes are in the bucket.
 func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*fsop.DraftsReply, error) {
 	if len(req.Doubted) > 0 {
-		if err := p.commits.Update(ctx, func(t *namespace.Txn) error {
+		// A rename usually follows a close at once, and builds on its record.
+		if err := p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) error {
 			if err := t.MarkShort(req.Client, req.Doubted); err != nil {
 				return err
 			}
 			return t.CloseAgain(req.Client, req.Finished)
-		}); err != nil {
+		}}); err != nil {
 			return nil, err
 		}
 	}

@@ -37,6 +37,27 @@ func (w world) early(c *fsclient.Client, change func() error) {
 	}
 }
 
+// closeUnheard leaves the record of a close committed, but hidden.
+func (w world) closeUnheard(c *fsclient.Client, f *file) {
+	open := c.Open(f.ino)
+	open.WillClose(false)
+	w.must(f.append(w.ctx, c, 100))
+	w.deafen(w.owner(f.ino), 200*time.Millisecond)
+	open.Close()
+	time.Sleep(50 * time.Millisecond)
+}
+
+func (w world) publish(c *fsclient.Client) error {
+	return c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "f", NewDir: ident.Root, NewName: "final"})
+}
+
+func (w world) published(c *fsclient.Client, f *file) error {
+	if found := w.lookup(c, ident.Root, "final"); found != f.ino {
+		return fmt.Errorf("the final name leads to inode %d", found)
+	}
+	return f.check(w.ctx, c)
+}
+
 var earlySchedules = []struct {
 	name string
 	rule *rule.Rule
@@ -110,6 +131,21 @@ var earlySchedules = []struct {
 			return errors.New("the holder still takes the directory for closed to the user who has made a file in it")
 		}
 		return nil
+	}},
+
+	{"rename rests on a close that is still hidden", commit.RuleAwaitEarly, func(w world, writer *fsclient.Client, f *file) error {
+		reader := w.client("reader")
+		w.closeUnheard(writer, f)
+		w.early(writer, func() error { return w.publish(writer) })
+		return w.published(reader, f)
+	}},
+
+	{"owner dies before it has heard of a close and a rename", nil, func(w world, writer *fsclient.Client, f *file) error {
+		owner := w.owner(f.ino)
+		w.closeUnheard(writer, f)
+		w.early(writer, func() error { return w.publish(writer) })
+		w.Kill(simcluster.Target(owner))
+		return w.published(w.client("reader"), f)
 	}},
 
 	{"another client holds the size alone", shard.RuleEarlySoleSize, func(w world, writer *fsclient.Client, f *file) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
 // An early record is one whose maker may hear of its commit from the replicas, before the owner does. It must therefore
@@ -31,6 +32,14 @@ func (p *Pipeline) MarkEarly(r *Record) bool {
 		r.early = true
 	}
 	return r.early
+}
+
+// MarkUnseen is the Answer of a record that changes only what later changes read, unless it outdates a key. No read can
+// tell whether it has passed such a record, so the changes that build on it may be early. Its own maker waits as usual.
+func (p *Pipeline) MarkUnseen(r *Record, _ *namespace.Txn) {
+	if len(r.outdated) == 0 {
+		p.MarkEarly(r)
+	}
 }
 
 // contendedFor spares the readers of a busy file most waits, and costs a writer little if others look only now and then.
