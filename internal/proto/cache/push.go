@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/limit"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
@@ -17,6 +19,7 @@ const (
 	pushChunks = 1024
 	// Nobody waits for a push, so it is more patient than a read.
 	pushStretch = 8
+	linkPoll    = 20 * time.Millisecond
 
 	// A leaving node pushes at most leaveMemories times its memory.
 	leaveMemories = 4
@@ -40,6 +43,19 @@ func (s *Service) enqueue(item named) {
 	}
 }
 
+// YieldTo has the chunks that wait for other nodes stay here while busy reports that the link has better things to carry.
+func (s *Service) YieldTo(busy func() bool) { s.linkBusy.Store(&busy) }
+
+// awaitLink returns once a push to addr would delay nothing that YieldTo has named.
+func (s *Service) awaitLink(ctx context.Context, addr string) error {
+	for busy := s.linkBusy.Load(); busy != nil && addr != s.placement().addrs[s.self.name] && (*busy)(); {
+		if err := clock.Sleep(ctx, linkPoll); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Leave saves the list of this node's hot chunks, and pushes them to their next holders, the hottest first, until it is
 // done or ctx ends. The service keeps answering, so nothing needs undoing if the node stays after all.
 func (s *Service) Leave(ctx context.Context) {
@@ -59,11 +75,11 @@ func (s *Service) Leave(ctx context.Context) {
 			break
 		}
 		if leaveStepBytes.Reached(stepBytes) {
-			s.distribute(ctx, step, true)
+			s.distribute(ctx, step, manner{leaving: true})
 			step, stepBytes = nil, 0
 		}
 	}
-	s.distribute(ctx, step, true)
+	s.distribute(ctx, step, manner{leaving: true})
 }
 
 // leaving reports whether this node is in the cluster, and no longer among those that chunks are placed on.
@@ -72,12 +88,18 @@ func (s *Service) leaving() bool {
 	return p.addrs[s.self.name] != "" && !slices.ContainsFunc(p.caching, func(m member) bool { return m.name == s.self.name })
 }
 
+// manner says how chunks are pushed.
+type manner struct {
+	leaving  bool // This node keeps none of them, and offers each before it sends it.
+	yielding bool // They wait for the link, as YieldTo describes.
+}
+
 // distribute sends chunks to their holders, all holders at once. A holder that fails loses its share.
-func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
+func (s *Service) distribute(ctx context.Context, items []named, how manner) {
 	p, shares := s.placement(), map[*member][]named{}
 	for _, item := range items {
 		holder := p.caching.nearest(placeHash(item.name), item.zone, func(m *member) bool {
-			return (!leaving || m.name != s.self.name) && s.watchdog.trusts(m.addr)
+			return (!how.leaving || m.name != s.self.name) && s.watchdog.trusts(m.addr)
 		})
 		shares[holder] = append(shares[holder], item)
 	}
@@ -85,7 +107,7 @@ func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
 	for i := range p.caching {
 		if holder := &p.caching[i]; len(shares[holder]) > 0 {
 			sending.Go(func() {
-				if err := s.send(ctx, holder.addr, shares[holder], leaving); err != nil && ctx.Err() == nil {
+				if err := s.send(ctx, holder.addr, shares[holder], how); err != nil && ctx.Err() == nil {
 					s.log.Debug("chunks did not reach their cache node", "node", holder.name, "error", err)
 				}
 			})
@@ -94,15 +116,20 @@ func (s *Service) distribute(ctx context.Context, items []named, leaving bool) {
 	sending.Wait()
 }
 
-func (s *Service) send(ctx context.Context, addr string, items []named, leaving bool) error {
+func (s *Service) send(ctx context.Context, addr string, items []named, how manner) error {
 	for len(items) > 0 {
+		if how.yielding {
+			if err := s.awaitLink(ctx, addr); err != nil {
+				return err
+			}
+		}
 		count, size := 0, 0
 		for ; count < min(len(items), pushChunks) && !pushBytes.Reached(size); count++ {
 			size += items[count].size()
 		}
 		err := s.watchdog.call(ctx, addr, pushStretch, func(ctx context.Context) (err error) {
 			batch := items[:count]
-			if leaving { // after a cluster has grown and shrunk, the holder may still have most of them
+			if how.leaving { // after a cluster has grown and shrunk, the holder may still have most of them
 				if batch, err = s.offer(ctx, addr, batch); err != nil || len(batch) == 0 {
 					return err
 				}

@@ -147,6 +147,7 @@ func NewHost(options Options) *Host {
 	h.calendar = clock.NewCalendar(h.Clock)
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	h.pace = newPace(h.Journal.TimeLeft)
+	h.Cache.YieldTo(h.drainNeedsLink)
 	if h.FlushAfter == 0 {
 		h.FlushAfter = 2 * time.Minute
 	}

@@ -168,7 +168,7 @@ func (o flusher) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack
 // after the commit would go to the bucket. A layer's name stands for these bytes only once they are committed, so the layers
 // are sent then.
 func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe, committed bool) {
-	if o.host.Journal.Congested() || o.tiering.drainWaitsSince.Load() != 0 || exodus(o).underWay() {
+	if o.host.Journal.Congested() {
 		return // The copies would take as much of a link as the PUT.
 	}
 	for i, entry := range pack.Entries() {
@@ -176,6 +176,16 @@ func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe, committed b
 			o.host.Cache.Insert(entry.Name, entry.Summed)
 		}
 	}
+}
+
+// drainNeedsLink reports whether a drain with a deadline is flushing here, or has calls running late. The copies for the
+// caches then wait, so they use only what the flushes leave of the link.
+func (h *Host) drainNeedsLink() bool {
+	if h.pace.slots.running.Load() == 0 && !h.Journal.Congested() {
+		return false
+	}
+	_, due := h.pace.timeLeft()
+	return due
 }
 
 // storePack puts a pack in the bucket, and then commits the record that says so.
