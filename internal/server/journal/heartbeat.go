@@ -43,6 +43,7 @@ func (s *Service) runHeartbeats() {
 	defer ticker.Stop()
 	for {
 		s.beat()
+		s.readAhead.expire()
 		select {
 		case <-ticker.C:
 		case <-s.ctx.Done():

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -14,6 +15,8 @@ const (
 	// readAheadBytes are fetched when a payload is on another node, since its neighbours are usually wanted next.
 	readAheadBytes     = 256 << 10
 	readAheadStretches = 128
+	// A stretch is kept for readAheadFor, since it serves the flush or the reader that has fetched it.
+	readAheadFor = time.Minute
 	// nearRecords is how far behind a running fetch a record may be and still wait to see if that brings it.
 	nearRecords = 16
 )
@@ -31,6 +34,7 @@ type readStretch struct {
 	first   ident.Pos
 	records []volume.Record
 	fetched chan struct{}
+	keptAt  time.Time
 }
 
 // read returns a record that is kept or on its way, and otherwise has fetch get a stretch that begins with it.
@@ -70,10 +74,22 @@ func (r *readAhead) read(ctx context.Context, shard ident.Shard, pos ident.Pos, 
 	if err != nil {
 		return volume.Record{}, err
 	}
-	if own.records = records; len(records) > 1 {
+	if own.records, own.keptAt = records, time.Now(); len(records) > 1 {
 		r.kept[r.oldest], r.oldest = *own, (r.oldest+1)%len(r.kept)
 	}
 	return records[0], nil
+}
+
+// expire frees the stretches that have been kept for long enough.
+func (r *readAhead) expire() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	due := time.Now().Add(-readAheadFor)
+	for i := range r.kept {
+		if r.kept[i].keptAt.Before(due) {
+			r.kept[i] = readStretch{}
+		}
+	}
 }
 
 // nextStretch returns where the first stretch after pos begins. A flush reads many neighbouring records at once, and in

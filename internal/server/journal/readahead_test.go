@@ -110,3 +110,25 @@ func TestRecordsReadBackwardsTravelOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordsThatWereReadAheadAreFreedAfterAWhile(t *testing.T) {
+	t.Parallel()
+	apart.run(t, func(w *world) {
+		first := w.takeover("o0", replicas)
+		pos := w.write(first, "a")
+		w.write(first, "b")
+		s := w.handoff(first, "o1", spares).service
+		must(s.Payload(w.within(time.Second), 0, pos))
+		kept := func() bool {
+			s.readAhead.mu.Lock()
+			defer s.readAhead.mu.Unlock()
+			return s.readAhead.kept[0].records != nil
+		}
+		if time.Sleep(readAheadFor - time.Second); !kept() {
+			t.Error("the records were freed early")
+		}
+		if time.Sleep(2 * time.Second); kept() {
+			t.Error("the records are still kept")
+		}
+	})
+}

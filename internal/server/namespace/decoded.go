@@ -41,3 +41,12 @@ func getInode(m Map, ino ident.Ino) (_ inode, found bool, _ error) {
 	}
 	return d.inode, true, nil
 }
+
+// ForgetDecoded frees the decoded inodes of the shards that are not in use.
+func ForgetDecoded(inUse func(ident.Shard) bool) {
+	for i := range decodedInodes {
+		if d := decodedInodes[i].Load(); d != nil && !inUse(d.Ino.Shard()) {
+			decodedInodes[i].Store(nil)
+		}
+	}
+}

@@ -164,6 +164,7 @@ func NewHost(options Options) *Host {
 	h.serveSnapshots()
 	h.servePeers()
 	startStandby(h)
+	h.goroutines.Go(h.freeDeparted)
 	return h
 }
 

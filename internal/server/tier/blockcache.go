@@ -21,7 +21,7 @@ type blockCache struct {
 	capacity int64
 	blocks   sync.Map // BlockID to *cached; changed under mu
 
-	mu            sync.Mutex // guards what follows, every hold, and each block's holds and place
+	mu            sync.Mutex // guards what follows, every hold, and each block's holds, idle and place
 	used          int64
 	data, indexes blockQueue
 	roomy         chan struct{} // if anyone waits for room; closed once there is some
@@ -38,6 +38,7 @@ type cached struct {
 	id    BlockID
 	read  atomic.Bool
 	holds int
+	idle  int // sweeps in a row at which no open store had its run
 	queue *blockQueue
 	place *list.Element // nil while held
 }
@@ -81,7 +82,7 @@ func (c *blockCache) add(r *run, id BlockID, content block, h *hold) {
 		c.blocks.Store(id, b)
 		c.used += b.cost()
 	}
-	if h != nil {
+	if b.idle = 0; h != nil {
 		if b.holds++; b.holds == 1 {
 			b.dequeue()
 		}
@@ -158,6 +159,22 @@ func (c *blockCache) forget(r *run) {
 	}
 	for part := range r.parts() {
 		drop(r.partID(part))
+	}
+}
+
+// sweep drops the blocks whose runs have not been in use at so many sweeps in a row.
+func (c *blockCache) sweep(inUse map[uint64]bool, sweeps int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, queue := range []*blockQueue{&c.data, &c.indexes} {
+		for next := queue.Front(); next != nil; {
+			b := next.Value.(*cached)
+			if next = next.Next(); inUse[b.id.Run] {
+				b.idle = 0
+			} else if b.idle++; b.idle >= sweeps {
+				c.evict(b)
+			}
+		}
 	}
 }
 

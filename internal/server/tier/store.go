@@ -51,7 +51,7 @@ func (t *Tier) newStore(shard ident.Shard, epoch ident.Epoch, m *manifest, activ
 	return s
 }
 
-// Close makes the Tier forget the store. Its blocks stay cached, for a next owner on this node.
+// Close makes the Tier forget the store. Its blocks stay in memory until Sweep drops them, for a next owner on this node.
 func (s *Store) Close() {
 	s.tier.mu.Lock()
 	defer s.tier.mu.Unlock()
