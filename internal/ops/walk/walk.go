@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	callsAtOnce = 256
 	// A large folder is listed in up to mostParts at once. Each wastes up to a page, so it gets at least pagesPerPart.
 	mostParts, pagesPerPart = 32, 4
 	lastCookie              = fsop.Cookie(1<<62 - 1)
@@ -64,6 +63,7 @@ type Walk struct {
 	tree      fsclient.Bulk
 	user      fsop.User
 	turns     Turns
+	window    *window
 	tasks     sync.WaitGroup
 	stop      context.CancelCauseFunc
 	reporting sync.Mutex
@@ -80,7 +80,8 @@ func (w *Walk) Run(ctx context.Context, client *fsclient.Client, user fsop.User,
 	}
 	ctx, w.stop = context.WithCancelCause(ctx)
 	defer w.stop(nil)
-	w.client, w.snapshot, w.tree, w.user, w.turns = client, snapshot, client.Bulk(snapshot), user, NewTurns(callsAtOnce)
+	w.client, w.snapshot, w.tree, w.user, w.turns = client, snapshot, client.Bulk(snapshot), user, NewTurns(mostCalls)
+	w.window = newWindow()
 	at = path.Join("/", at)
 	if top := (&Entry{Name: path.Base(at), Path: at, listed: found.Entry}); found.Type == syscall.S_IFDIR {
 		w.enter(ctx, top)
@@ -127,17 +128,30 @@ func (w *Walk) enter(ctx context.Context, dir *Entry) {
 // isLeaf reports whether a folder is known to have no subfolder. Most files are in such folders, which only one share then lists.
 func (w *Walk) isLeaf(ctx context.Context, dir *Entry) bool {
 	if dir.Inode == nil {
-		dir.Inode, _ = w.tree.Describe(ctx, dir.listed.Ino) // The listing meets any error again.
+		dir.Inode, _ = w.inodeOf(ctx, dir.listed.Ino) // The listing meets any error again.
 	}
 	return dir.Inode != nil && dir.Nlink == 2
 }
 
 func (w *Walk) page(ctx context.Context, dir *Entry, after fsop.Cookie) (*fsop.PastReply, error) {
+	w.window.enter()
 	page, err := w.tree.PageAndDir(ctx, dir.listed.Ino, after)
-	if err == nil && page.Inode.Nlink == 0 {
-		err = syscall.ENOENT
+	if w.window.leave(); err != nil {
+		return nil, err
+	} else if page.Inode.Nlink == 0 {
+		return nil, syscall.ENOENT
 	}
-	return page, err
+	w.window.probe(func() error {
+		_, err := w.tree.Describe(ctx, dir.listed.Ino)
+		return err
+	})
+	return page, nil
+}
+
+func (w *Walk) inodeOf(ctx context.Context, ino ident.Ino) (*fsop.Inode, error) {
+	w.window.enter()
+	defer w.window.leave()
+	return w.tree.Describe(ctx, ino)
 }
 
 // list visits the entries whose cookies are above after, and at most last.
@@ -179,7 +193,7 @@ func (w *Walk) visit(ctx context.Context, dir *Entry, entries []fsop.DirEntry) {
 
 func (w *Walk) describe(ctx context.Context, e *Entry) {
 	var err error
-	if e.Inode, err = w.tree.Describe(ctx, e.listed.Ino); err != nil {
+	if e.Inode, err = w.inodeOf(ctx, e.listed.Ino); err != nil {
 		w.fail(ctx, e, err)
 	} else if e.Nlink == 0 {
 		w.fail(ctx, e, syscall.ENOENT)
