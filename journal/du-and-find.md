@@ -52,4 +52,4 @@ The goals were 20,000 cold and 100,000 warm. JSON misses the second, since one g
 
 The first tree is ten clones of an imported one, with 3% hard links, sparse files, four owners, and names with newlines, escapes and bytes that are not UTF-8. GNU's `find` read its snapshot through a mount.
 The first version's `find --json` and `du` each ran while the cluster grew from three nodes to six, lost a node and shrank again. Every entry's path, type, size, blocks, owners, mode, links and time agreed, as did the totals of all 52,611 folders. GNU's `du` gave the same total for one clone.
-Four shares together gave each path once, and DuckDB read the same paths, sizes and owners from the inventory.
+With the window, both gave the same output through the same faults. Four shares together gave each path once, and DuckDB read the same paths, sizes and owners from the inventory.
