@@ -93,6 +93,7 @@ type Server struct {
 	evicted   []string
 	clients   connCounts
 	builds    map[Build]connCounts
+	expiring  expiring
 	crowdedAt time.Time
 }
 
@@ -113,6 +114,7 @@ func NewServer(options ServerOptions) *Server {
 		workers:    workers{jobs: make(chan job)},
 		closed:     make(chan struct{}),
 		conns:      make(map[*serverConn]uint64),
+		expiring:   expiring{},
 		clients:    connCounts{},
 		builds:     map[Build]connCounts{},
 		complain:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
@@ -223,7 +225,8 @@ func (s *Server) identify(c *serverConn, token, name string) *Error {
 	if Evicts(s.evicted, name) {
 		return errEvicted
 	}
-	if c.from, s.conns[c] = from, from.Serial; name == "" {
+	c.from, s.conns[c] = from, from.Serial
+	if s.expiring.add(c); name == "" {
 		return nil
 	}
 	return s.enrol(c, name)
@@ -254,6 +257,7 @@ func (s *Server) drop(c *serverConn, cause error) {
 	defer s.mu.Unlock()
 	if _, open := s.conns[c]; open {
 		s.unenrol(c)
+		s.expiring.remove(c)
 	}
 	delete(s.conns, c)
 }

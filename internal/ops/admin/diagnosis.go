@@ -99,7 +99,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s is still in service, but %s", n.Name, config.NoBucket.Explain())
 		}
 	}
-	problems = slices.Concat(problems, s.failingRequests(), s.throttling(), s.slowRoutes(), s.lossyLinks(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog(), s.snapshotProblems(time.Now()))
+	problems = slices.Concat(problems, s.failingRequests(), s.throttling(), s.slowRoutes(), s.lossyLinks(), s.crowdedNodes(), s.detours(), s.slowWorkers(), s.backlog(), s.snapshotProblems(time.Now()), s.expiries(time.Now()))
 	if releases := s.releases(); len(releases) > 1 {
 		say("the nodes run different releases (%s): finish the upgrade by restarting the older ones", strings.Join(releases, ", "))
 	}

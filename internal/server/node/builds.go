@@ -21,3 +21,14 @@ func reportBuilds(server *wire.Server) (builds []planner.Build) {
 	})
 	return builds[:min(len(builds), mostBuildsListed)]
 }
+
+// mostExpiringListed bounds a report, which every heartbeat carries.
+const mostExpiringListed = 8
+
+func reportExpiring(server *wire.Server) (list []planner.Expiring) {
+	all := server.Expiring()
+	for _, h := range all[:min(len(all), mostExpiringListed)] {
+		list = append(list, planner.Expiring{Name: h.Name, Serial: h.Serial, Expires: h.Expires, Clients: uint32(h.Clients)})
+	}
+	return list
+}

@@ -124,7 +124,7 @@ func (p *parts) Report() planner.Report {
 		JournalFill:    journal.Fill, Release: p.release, Credential: p.serial,
 	}
 	report.Clients = planner.Clients{Connected: uint32(census.Clients), Hellos: p.router.Hellos(), Crowded: census.Crowded, Builds: reportBuilds(p.server)}
-	report.Clients.Queued = p.server.QueuedWithin(probe.Window)
+	report.Clients.Queued, report.Clients.Expiring = p.server.QueuedWithin(probe.Window), reportExpiring(p.server)
 	for _, t := range p.router.Timings() {
 		if age := time.Since(t.At); age < probe.Window {
 			report.Probes.Timings = append(report.Probes.Timings, probe.Timing{Age: probe.ToMillis(age), Echo: probe.ToMillis(t.Took), Of: t.Of, Client: t.Client})

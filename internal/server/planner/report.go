@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Clients Build Detour Failure Throttling Traffic ShardStatus Final
+//msgp:vartuple Report Clients Build Expiring Detour Failure Throttling Traffic ShardStatus Final
 //msgp:limit arrays:65536
 //msgp:replace level.Level with:uint8
 
@@ -104,6 +104,16 @@ type Clients struct {
 	Builds    []Build
 	// Queued is set if so many have called within probe.Window that they had to wait their turns.
 	Queued bool
+	// Expiring has the credentials in use that end first. It is for the operator alone.
+	Expiring []Expiring
+}
+
+// Expiring counts the connected clients that have one credential with an end.
+type Expiring struct {
+	Name    string
+	Serial  uint64
+	Expires int64 // in Unix seconds
+	Clients uint32
 }
 
 // Build counts the connected clients that have one wire.Build.

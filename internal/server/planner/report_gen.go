@@ -78,8 +78,8 @@ func (z Build) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, z.Connected)
 	o = msgp.AppendUint32(o, z.Hellos)
 	o = msgp.AppendBool(o, z.Crowded)
@@ -104,6 +104,14 @@ func (z *Clients) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Builds[za0003].Clients)
 	}
 	o = msgp.AppendBool(o, z.Queued)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Expiring)))
+	for za0004 := range z.Expiring {
+		o, err = z.Expiring[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expiring", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -257,6 +265,31 @@ func (z *Clients) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expiring")
+			return
+		}
+		if zb0006 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Expiring) >= int(zb0006) {
+			z.Expiring = (z.Expiring)[:zb0006]
+		} else {
+			z.Expiring = make([]Expiring, zb0006)
+		}
+		for za0004 := range z.Expiring {
+			bts, err = z.Expiring[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiring", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -283,7 +316,10 @@ func (z *Clients) Msgsize() (s int) {
 	for za0003 := range z.Builds {
 		s += 1 + msgp.StringPrefixSize + len(z.Builds[za0003].Release) + msgp.BoolSize + msgp.Uint32Size
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Expiring {
+		s += z.Expiring[za0004].Msgsize()
+	}
 	return
 }
 
@@ -355,6 +391,77 @@ func (z *Detour) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Detour) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Example) + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Expiring) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendInt64(o, z.Expires)
+	o = msgp.AppendUint32(o, z.Clients)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Expiring) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expires, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Clients, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Expiring) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
