@@ -68,3 +68,6 @@ func (g Gate) Check(at Level) error {
 	return fmt.Errorf("%w, so nothing was changed: the cluster is at level %v, and needs level %v for %s. "+
 		"Run this release on every node, and then `shoal upgrade finalize`", ErrNotFinalized, at, g.Level, g.name)
 }
+
+// ReplacedCredential lets a client keep its id under another credential. A node of 0.5.0 would take it for a stranger.
+var ReplacedCredential = Gate{6, "replacing a mount's credential"}

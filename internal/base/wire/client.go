@@ -29,7 +29,9 @@ type ClientOptions struct {
 	Zone ident.Zone
 	// Secret decides the client's ID. A zero one is drawn afresh.
 	Secret Secret
-	Clock  clock.Clock // for deadlines; package time's if nil
+	// FirstSerial, if set, keeps the ID that the Secret had with that credential. It needs level.ReplacedCredential.
+	FirstSerial uint64
+	Clock       clock.Clock // for deadlines; package time's if nil
 	// OnNotice, if set, is given each notice on the goroutine that read it. It must not block, or keep the bytes.
 	OnNotice func(message []byte)
 	// Self, if set, answers the calls to SelfAddr without a socket.
@@ -92,7 +94,7 @@ func NewClient(options ClientOptions) *Client {
 		_, _ = rand.Read(options.Secret[:]) // it never fails
 	}
 	c := &Client{
-		token:      options.Secret.token(),
+		token:      options.Secret.token(options.FirstSerial),
 		clock:      cmp.Or[clock.Clock](options.Clock, clock.Virtual{}),
 		name:       options.Name,
 		build:      options.Build,

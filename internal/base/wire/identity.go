@@ -6,17 +6,31 @@ import (
 	"encoding/hex"
 	"errors"
 	"reflect"
+	"strconv"
+	"strings"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
-// Secret makes a process one client. Whoever has it and the same credential is that client too.
+// Secret makes a process one client. Whoever has it and the serial of that client's first credential is that client too.
 type Secret [16]byte
 
-func (s Secret) token() string { return hex.EncodeToString(s[:]) }
+// firstSerialMark comes before ClientOptions.FirstSerial in a token.
+const firstSerialMark = "+"
 
-// clientID is one-way, so to know an id does not help to take it.
+func (s Secret) token(firstSerial uint64) string {
+	if firstSerial == 0 {
+		return hex.EncodeToString(s[:])
+	}
+	return hex.EncodeToString(s[:]) + firstSerialMark + strconv.FormatUint(firstSerial, 16)
+}
+
+// clientID is one-way, so to know an id does not help to take it. What a client may do never depends on its id.
 func clientID(serial uint64, token string) ident.Client {
+	token, first, replaced := strings.Cut(token, firstSerialMark)
+	if replaced {
+		serial, _ = strconv.ParseUint(first, 16, 64) // Any number gives an id that needs the secret.
+	}
 	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, serial), token...))
 	return ident.Client(binary.LittleEndian.Uint64(sum[:]) | 1)
 }

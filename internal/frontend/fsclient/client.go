@@ -64,6 +64,8 @@ type Options struct {
 	Log         *slog.Logger
 	// Secret, if set, lets a later process go on as the same client.
 	Secret wire.Secret
+	// FirstSerial is as in wire.ClientOptions.
+	FirstSerial uint64
 	// Life, if set, lets such a process keep to the same copy of the file system.
 	Life *wire.Life
 	// Trace, if set, keeps a trace for such a process until it is erased. It must not block.
@@ -184,7 +186,8 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.wire = wire.NewClient(wire.ClientOptions{
 		Handshakes: handshakes,
 		Network:    cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Zone: opts.Zone,
-		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.noticeTaker(opts.CountJobs),
+		Name: fmt.Sprint(host, ":", cmp.Or(opts.PID, os.Getpid())), Secret: opts.Secret, FirstSerial: opts.FirstSerial,
+		Life: cmp.Or(opts.Life, new(wire.Life)), OnNotice: c.noticeTaker(opts.CountJobs),
 		Build: wire.Build{Release: cmp.Or(opts.Release, level.Release), WritableMappings: opts.WritableMappings},
 	})
 	c.id = c.wire.ID()

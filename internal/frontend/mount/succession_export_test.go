@@ -11,7 +11,7 @@ import (
 )
 
 // AskForRestart is Restart on the caller's own thread.
-var AskForRestart = askForRestart
+func AskForRestart(dir string) error { return askForRestart(dir, nil) }
 
 // RulePromptSecondLookup is for staging a race. Without it, a look-up of SlowName first waits for SlowFor.
 var RulePromptSecondLookup = rule.Declare("a rename's second look-up is prompt")
