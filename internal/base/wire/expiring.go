@@ -41,6 +41,8 @@ func (s *Server) Expiring() (all []Holders) {
 		all = append(all, Holders{credential, len(clients)})
 	}
 	s.mu.Unlock()
-	slices.SortFunc(all, func(a, b Holders) int { return cmp.Or(cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Serial, b.Serial)) })
+	slices.SortFunc(all, func(a, b Holders) int {
+		return cmp.Or(cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Serial, b.Serial))
+	})
 	return all
 }
