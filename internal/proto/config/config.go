@@ -182,6 +182,9 @@ type Node struct {
 	Knows level.Level
 	// Spot is set if the node may vanish with its disks, together with all others like it. It only caches.
 	Spot bool
+	// Passing is set for a spot node whose name ends with its machine, so that no list keeps the name once the node has gone.
+	// A planner of 0.5.0 drops the mark, and then keeps the name as it does any other.
+	Passing bool
 }
 
 // InService reports whether the node has been admitted, and has not been taken out since.

@@ -145,7 +145,8 @@ func (f *follower) follow(c *config.Config) (over bool, outcome error) {
 		return true, nil
 	case successor != nil && successor != self, self != nil && self.Former != "":
 		return true, fmt.Errorf("another process has taken the place of node %s while this one did not answer", f.o.Name)
-	case self == nil && f.rejoining == nil && slices.Contains(c.Left, f.o.Name): // The end of a bar lists a name there too.
+	case self == nil && f.rejoining == nil && slices.Contains(c.Left, f.o.Name), // The end of a bar lists a name there too.
+		self == nil && f.o.Passing && f.pushing != nil: // It was last seen leaving, and no list keeps its name.
 		f.o.Log.Info("drained: the configuration no longer names this node's volume")
 		return true, nil
 	case self == nil:

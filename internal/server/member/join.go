@@ -81,7 +81,7 @@ func (m *Member) Join(ctx context.Context) error {
 		}
 		join := &planner.Join{
 			Name: m.o.Name, Zone: m.o.Zone, Addr: m.o.Addr, Volume: m.o.Volume, Boot: m.o.Boot,
-			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Knows: level.Current, Spot: m.o.Spot,
+			Seen: c.Epoch, CacheID: ident.Mint[ident.CacheID](m.o.Random), Knows: level.Current, Spot: m.o.Spot, Passing: m.o.Passing,
 		}
 		if err := join.Check(c); err != nil {
 			return err

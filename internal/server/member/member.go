@@ -61,7 +61,8 @@ type Options struct {
 	Addr   string
 	Volume ident.Volume
 	Boot   ident.Boot
-	Spot   bool
+	// Spot and Passing are as in config.Node.
+	Spot, Passing bool
 
 	Store *config.Store
 	// Loaded is a configuration that has just been read from the Store.

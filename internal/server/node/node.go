@@ -80,8 +80,8 @@ type Options struct {
 	BacklogBytes int64
 	// Notice is how long the machine lasts after Quit. Zero is DefaultNotice.
 	Notice time.Duration
-	// Spot is as in config.Node.
-	Spot bool
+	// Spot and Passing are as in config.Node.
+	Spot, Passing bool
 
 	// Listening, if set, is told the advertised address once the node listens and has its folders, before it joins.
 	Listening func(addr string)
@@ -232,7 +232,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	}
 	n.parts.refuse(loaded.Config)
 	n.member = member.New(member.Options{
-		Name: o.Name, Zone: o.Zone, Addr: n.addr, Volume: n.parts.volume.ID(), Boot: boot, Spot: o.Spot,
+		Name: o.Name, Zone: o.Zone, Addr: n.addr, Volume: n.parts.volume.ID(), Boot: boot, Spot: o.Spot, Passing: o.Passing,
 		Store: store, Loaded: loaded, Fenced: o.Fenced, Refuse: n.parts.refuse, MayRaise: old.refuseAny, Work: &n.parts,
 		CopyAccess: func(ctx context.Context, c *config.Config) error { return watermark.CopyAccess(ctx, o.Bucket, c) },
 		Server:     n.parts.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,

@@ -363,9 +363,12 @@ func (p *plan) removeNodes() {
 		if holdings[volume] != (Holding{}) {
 			continue
 		}
-		if n := p.NodeByVolume(volume); n.Departing() || n.Former != "" {
+		switch n := p.NodeByVolume(volume); {
+		case n.Passing:
+			drop(p.Config, volume)
+		case n.Departing() || n.Former != "":
 			remove(p.Config, volume)
-		} else {
+		default:
 			forget(p.Config, volume)
 		}
 		p.changed = true

@@ -111,8 +111,8 @@ type Join struct {
 	UnusedToo []uint64
 	// Knows is the highest level that the joiner understands.
 	Knows level.Level
-	// Spot is as in config.Node.
-	Spot bool
+	// Spot and Passing are as in config.Node.
+	Spot, Passing bool
 }
 
 // Apply makes the change in a draft, or refuses it and leaves the draft alone. A repeat changes nothing. An undo takes
@@ -272,7 +272,7 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	}
 	draft.LivesSince = cmp.Or(draft.LivesSince, draft.Epoch)
 	joined := config.Node{Name: j.Name, Zone: j.Zone, Addr: j.Addr, State: config.Joining, Volume: j.Volume, Boot: j.Boot, Since: draft.Epoch, Knows: j.Knows, Spot: j.Spot}
-	joined.Replacement = slices.Contains(draft.Bereft, j.Name)
+	joined.Passing, joined.Replacement = j.Spot && j.Passing, slices.Contains(draft.Bereft, j.Name)
 	if namesake := draft.NodeByName(j.Name); namesake != nil && namesake.Volume != j.Volume {
 		joined.Replacement = true
 		// The old volume may hold the only other copy of a record, so it stays, under a name that no node can have.

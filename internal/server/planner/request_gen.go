@@ -69,8 +69,8 @@ func (z Finalizing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Join) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -113,6 +113,7 @@ func (z *Join) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Knows))
 	o = msgp.AppendBool(o, z.Spot)
+	o = msgp.AppendBool(o, z.Passing)
 	return
 }
 
@@ -234,6 +235,14 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Passing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -248,7 +257,7 @@ func (z *Join) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Join) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Seen.Msgsize() + z.CacheID.Msgsize() + z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.UnusedToo) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + z.Volume.Msgsize() + z.Boot.Msgsize() + z.Seen.Msgsize() + z.CacheID.Msgsize() + z.Unused.Msgsize() + msgp.ArrayHeaderSize + (len(z.UnusedToo) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

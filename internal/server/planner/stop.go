@@ -78,7 +78,9 @@ func (p *plan) finishStop() {
 		}
 	}
 	for _, n := range p.everyNode() {
-		if remove(stopped, n.Volume); n.dead && n.Former == "" {
+		if n.Passing {
+			drop(stopped, n.Volume)
+		} else if remove(stopped, n.Volume); n.dead && n.Former == "" {
 			enlist(&stopped.Booting, n.Name)
 		}
 	}

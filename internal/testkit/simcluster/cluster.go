@@ -45,6 +45,7 @@ type Options struct {
 	Shards int
 	// FirstSpot, unless it is zero, is the number from which on the nodes are spot nodes.
 	FirstSpot    int
+	Passing      bool        // is for the spot nodes, as in config.Node
 	Level        level.Level // of the new tree; by default, this release's
 	JournalBytes int64
 	CacheBytes   int64 // of each node, and of each client
@@ -287,7 +288,7 @@ func (c *Cluster) start(m *machine) {
 	}
 	receipts := m.receipts
 	options := node.Options{
-		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(), Spot: m.spot, NewJobRunner: trees.NewRunner,
+		Name: m.name, Zone: m.zone, Credential: c.credentials[creds.Node], Listen: m.addr(), Spot: m.spot, Passing: m.spot && c.o.Passing, NewJobRunner: trees.NewRunner,
 		Bucket:  gatedBucket{Bucket: c.objects, gate: m.gate, process: ctx, step: step},
 		Journal: steppedDisk{m.journal, step}, JournalBytes: c.o.JournalBytes, FlushAfter: c.o.FlushAfter, Notice: c.o.Notice,
 		Receipts: func(ident.Volume) *journal.Receipts { return receipts },
