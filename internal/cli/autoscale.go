@@ -22,7 +22,7 @@ func autoscaleCommand() *cobra.Command {
 	var o autoscale.Options
 	var machines autoscale.Machines
 	var zones []string
-	var start, stop string
+	var start, stop, resize string
 	var spot bool
 	cmd := &cobra.Command{
 		Use:   "autoscale --max N",
@@ -46,9 +46,15 @@ autoscaler was killed during a --stop, and now has another host name, user or TM
 what is left of the command, and run "shoal node drain --undo".
 
 The autoscaler keeps the last steady node of each zone, starts no name that you have drained, and does nothing while the
-cluster is stopped. It also stops surplus machines whose nodes have never joined, or have left.`,
+cluster is stopped. It also stops surplus machines whose nodes have never joined, or have left.
+
+With --resize-command, --min is the number of steady nodes, which it leaves alone. The rest are a group of spot machines
+in each zone. The shell runs the command with SHOAL_ZONE and SHOAL_SIZE set, and it must give that zone's group that many
+machines. It must be safe to repeat, and may end any machine at once. Each runs "shoal node run --spot" without --name.`,
 		Example: `  shoal autoscale --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --min 6 --max 60 \
       --schedule "mon-fri 19:00-07:00=30" --start /etc/shoal/start-node --stop /etc/shoal/stop-node
+  shoal autoscale --addr store1:7460 --credential /etc/shoal/admin.pem --min 6 --max 60 \
+      --resize-command 'kubectl scale deployment/shoal-spot-$SHOAL_ZONE --replicas=$SHOAL_SIZE'
   shoal autoscale --dir /tmp/demo --max 12 --node-load 500 --grow-after 5s --shrink-after 30s`,
 		Args: takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -63,8 +69,10 @@ cluster is stopped. It also stops surplus machines whose nodes have never joined
 				err = errors.New("--max is missing")
 			case len(slices.Compact(slices.Sorted(slices.Values(zones)))) < len(zones):
 				err = errors.New("--zones names a zone twice")
-			case target.dir == "" && (start == "" || stop == ""):
-				err = errors.New("give --start and --stop, or name a local cluster with --dir")
+			case cmd.Flags().Changed(resizeFlag) && resize == "":
+				err = errors.New("--resize-command is empty")
+			case target.dir == "" && resize == "" && (start == "" || stop == ""):
+				err = errors.New("give --start and --stop, or --resize-command, or name a local cluster with --dir")
 			case o.Every <= 0:
 				err = errors.New("--every must be above zero")
 			default:
@@ -79,12 +87,15 @@ cluster is stopped. It also stops surplus machines whose nodes have never joined
 			if spot {
 				machines.FirstSpot = o.Policy.Min
 			}
+			if resize != "" {
+				o.Fleet = &autoscale.Groups{Steady: o.Policy.Min, Zones: machines.Zones, Set: resizeHook(resize), JoinTimeout: machines.JoinTimeout, Log: o.Log}
+			}
 			if target.dir != "" {
 				local, err := devcluster.Open(target.dir)
 				if err != nil {
 					return err
 				}
-				o.Status, o.Fleet = local.Status, &localFleet{Cluster: local, firstSpot: machines.FirstSpot}
+				o.Status, o.Fleet = local.Status, cmp.Or[autoscale.Fleet](o.Fleet, &localFleet{Cluster: local, firstSpot: machines.FirstSpot})
 				return autoscale.Run(cmd.Context(), o)
 			}
 			cluster, err := target.dial(cmd)
@@ -92,8 +103,11 @@ cluster is stopped. It also stops surplus machines whose nodes have never joined
 				return err
 			}
 			defer cluster.Client.Close()
+			if o.Status = cluster.Status; resize != "" {
+				return autoscale.Run(cmd.Context(), o)
+			}
 			machines.Start, machines.Stop, machines.Log = shellHook(start, false, machines.Spot), shellHook(stop, true, machines.Spot), o.Log
-			o.Status, o.Fleet, machines.Drain, machines.Expect = cluster.Status, &machines, cluster.Park, cluster.Expect
+			o.Fleet, machines.Drain, machines.Expect = &machines, cluster.Park, cluster.Expect
 			machines.Claim, machines.Release, machines.Patience = cluster.Claim, cluster.Release, o.Every
 			if machines.Place, err = hookPlace(); err != nil {
 				return err
@@ -118,16 +132,22 @@ cluster is stopped. It also stops surplus machines whose nodes have never joined
 	flags.DurationVar(&o.Every, "every", 2*time.Second, "the time between readings")
 	flags.StringVar(&start, "start", "", "the shell `command` that starts a node's machine")
 	flags.StringVar(&stop, "stop", "", "the shell `command` that terminates a drained node's machine")
+	flags.StringVar(&resize, resizeFlag, "", "the shell `command` that sets the size of a zone's group of spot machines")
 	flags.StringSliceVar(&zones, "zones", []string{"a", "b", "c"}, "the `zones`")
 	flags.StringVar(&machines.Prefix, "prefix", "store", "how the nodes' names begin; other nodes are left alone")
-	flags.DurationVar(&machines.JoinTimeout, "join-timeout", 5*time.Minute, "run --start again for a node that is missing or down this long")
+	flags.DurationVar(&machines.JoinTimeout, "join-timeout", 5*time.Minute, "run --start again for a node that is missing or down this long, or --resize-command for a group of the wrong size")
 	logs.addFlags(cmd)
 	target.forAdmin(cmd)
 	for _, flag := range []string{"start", "stop", "zones", "prefix"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", flag)
 	}
+	for _, flag := range []string{"start", "stop", "prefix"} {
+		cmd.MarkFlagsMutuallyExclusive(resizeFlag, flag)
+	}
 	return cmd
 }
+
+const resizeFlag = "resize-command"
 
 // localFleet leaves a local cluster alone between changes of size, so that its faults last.
 type localFleet struct {

@@ -166,3 +166,10 @@ func killSession(leader int) error {
 	}
 	return nil
 }
+
+// resizeHook sets the size of a zone's group.
+func resizeHook(script string) func(context.Context, ident.Zone, int) error {
+	return func(ctx context.Context, zone ident.Zone, size int) error {
+		return runHook(exec.CommandContext(ctx, "/bin/sh", "-c", runScript, "sh", script), []string{"SHOAL_ZONE=" + string(zone), "SHOAL_SIZE=" + strconv.Itoa(size)})
+	}
+}
