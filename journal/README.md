@@ -39,6 +39,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [When a shard counts as served](served-shards.md). Why was `status` too hopeful?
 - [Machines that half work](half-working-machines.md). What finds a node that answers pings, but does no useful work?
 - [Spot nodes](spot-nodes.md). How may all the night's machines vanish at once?
+- [Groups that scale by one number](groups.md). How may a cloud name the night's machines, and pick those that go?
 - [Upgrading without a stop](upgrades.md). Can an unchanged 0.3.0 be one side of a rolling upgrade, and how is an older tree raised safely?
 
 ## The journal and writes
@@ -65,6 +66,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Frame bursts into one directory](frame-bursts.md). How does one folder use more than one owner's journals?
 - [The wire](wire.md). What does the transport cost for each call and each connection?
 - [Who a client is](client-identity.md). What stops one client from acting as another?
+- [Replacing a mount's credential](replacing-a-credential.md). How does a mount stay the same client under another credential?
 
 ## Leases, caches and reads
 
