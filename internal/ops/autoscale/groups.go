@@ -111,7 +111,7 @@ func (gr *group) collect() (err error) {
 func (g *Groups) Wait() {
 	for _, gr := range g.groups {
 		if gr.outcome != nil {
-			_ = <-gr.outcome // The next autoscaler sets every size again.
+			<-gr.outcome //nolint:errcheck // The next autoscaler sets every size again.
 		}
 	}
 }
