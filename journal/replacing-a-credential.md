@@ -22,6 +22,7 @@ Swapping the certificate in a living client was considered, and not built. It ne
 So the serving process tries the new credential on the cluster, writes it into the shared identity, and asks for a restart. If that is refused, it writes the old one back. The keeper knows nothing of it, so one of 0.5.0 will do.
 The price is that of any remount: the client's memory cache starts empty.
 
+- The trial asks every steady node. At first it went by the one that answered soonest, but a revocation is acknowledged before all nodes have heard of it.
 - The credential travels in an ioctl, and not as a path, since the mount may have another user or another view of the folders.
 - Any user can make a FUSE mount that calls itself Shoal's. So with no folder named, the key goes only to the caller's own mounts.
 - A program of 0.5.0 would pass its trial, which uses a fresh id, and then take over as a stranger. So a replacement is stored in a new field and the old field is emptied, which makes that program refuse.

@@ -21,3 +21,6 @@ func (c *Client) MayExist(ctx context.Context, ino ident.Ino) (bool, error) {
 	err := c.errno(ctx, c.router.Ready(ctx))
 	return ino >= ident.Root && int(ino.Shard()) < c.router.Table().Shards(), err
 }
+
+// Refusal is as in route.Router.
+func (c *Client) Refusal(ctx context.Context) error { return c.router.Refusal(ctx) }

@@ -28,3 +28,19 @@ func TestClientRefusesARevokedNode(t *testing.T) {
 		}
 	})
 }
+
+func TestOneNodeThatKnowsOfARevocationIsEnoughForARefusal(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		f.publish(testConfig(2, 5, atN1), f.nodes...)
+		time.Sleep(time.Second)
+		f.nodes[0].server.Close()
+		if err := f.Refusal(f.Context()); err != nil {
+			f.Fatalf("with a node down the refusal is %v", err)
+		}
+		f.nodes[len(f.nodes)-1].server.SetRevoked([]uint64{f.client.Serial()})
+		time.Sleep(time.Second)
+		if err := f.Refusal(f.Context()); !wire.Is(err, wire.Denied) {
+			f.Fatalf("the refusal is %v", err)
+		}
+	})
+}
