@@ -15,4 +15,11 @@ Subfolders count on neither side, since other shares make them without seeing th
 
 **Cost.** A folder of subfolders that loses its only file now needs the flag. So does the next removal from a folder whose listing has once failed badly.
 
-**What is left.** A run whose list or pattern hides the lost files can still copy strays without seeing the loss. So can a share that follows a moved or linked file into another's folder. The trees are then as after an ordinary removal of the lesser part.
+**The second fix.** A run whose list or pattern hid the lost files could still copy strays without seeing the loss. So could a share that followed a moved or linked file into another's folder.
+Now no run adds a file to a copy that keeps its origin without having weighed the whole folder. One that has seen only a part lists both sides first, and takes the origin away if most files are lost or a listing fails. A file that its list names for deletion counts on neither side.
+
+If only the names that its patterns hide tip the scale, the copy gets a narrow origin, which holds for runs with the same patterns. Those cannot delete what is hidden. Otherwise a folder in which workers keep many excluded files would need the flag at each repeat.
+To take the origin at every partial addition, with no listing, was passed over: imports by list would refuse their own next deletion.
+
+Its tests are `TestStraysThatARunAddsUnawareOfALossDoNotOutweighIt` and `TestStraysThatFollowAMoveIntoAnotherShareDoNotOutweighALoss`, both seen to fail without it. `TestRepeatsWithAListOrAPatternNeedNoConfirmation` guards ordinary use.
+It costs two listings for each such folder, and a bit of the origin's hash. A list that adds to a folder which it may not read needs the flag for the next deletion there.

@@ -10,5 +10,5 @@
 
 **Test.** `transfer.TestAMountPassesOnlyForTheFolderThatItShows`, seen to fail without the fix.
 
-**Cost.** The hash has 32 bits. `--former-mount` no longer vouches for an origin, since it would then undo [a refusal](G30-a-repeat-deletes-what-an-import-has-kept.md) at each repeat.
+**Cost.** The hash has 31 bits. `--former-mount` no longer vouches for an origin, since it would then undo [a refusal](G30-a-repeat-deletes-what-an-import-has-kept.md) at each repeat.
 An import of 0.5.0 takes a mount that this release has marked for another volume, and asks for `--former-mount` before it deletes there.

@@ -122,6 +122,67 @@ func TestStraysThatAnImportHasCopiedDoNotOutweighWhatIsLost(t *testing.T) {
 	}
 }
 
+func TestStraysThatARunAddsUnawareOfALossDoNotOutweighIt(t *testing.T) {
+	blind := transfer.Options{Delete: true, Exclude: []string{"*.exr"}}
+	for name, first := range map[string]func(s studio){
+		"a list":    func(s studio) { s.inUnconfirmed(s.listing("show/a", "show/b", "show/c"), "old", "/show") },
+		"a pattern": func(s studio) { s.inUnconfirmed(blind, "old", "/show") },
+		"links": func(s studio) {
+			s.sh("ln show/a show/b show/c other")
+			s.inUnconfirmed(s.listing("other"), "old", "/show")
+		},
+	} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("mkdir show other; touch show/1.exr show/2.exr")
+			s.in(plain)
+			s.sh("rm show/*; cd show; touch a b c")
+			first(s)
+			s.stat("show/c")
+			for _, options := range []transfer.Options{deleting, {Delete: true, Exclude: []string{"2.*"}}} {
+				if o := s.inUnconfirmed(options, "old", "/show"); o.failed["show"] == nil {
+					s.Fatalf("after a run with %s, the next has made the changes %q", name, o.changed)
+				}
+			}
+			s.stat("show/1.exr")
+		})
+	}
+}
+
+func TestStraysThatFollowAMoveIntoAnotherShareDoNotOutweighALoss(t *testing.T) {
+	for share := range 2 {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("for d in 1 2 3 4 5 6; do mkdir from$d to$d; touch from$d/x from$d/y to$d/frame; seq $d > from$d/moved; done")
+			s.in(plain)
+			s.sh("rm to*/frame; for d in 1 2 3 4 5 6; do mv from$d/moved to$((d%6+1)); done")
+			s.inUnconfirmed(transfer.Options{Delete: true, Share: share, Shares: 2}, "old", "/show")
+			s.inUnconfirmed(deleting, "old", "/show")
+			for d := range 6 {
+				s.stat(fmt.Sprintf("to%d/frame", d+1))
+			}
+		})
+	}
+}
+
+func TestRepeatsWithAListOrAPatternNeedNoConfirmation(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir listed cached; touch listed/v0 cached/v0 cached/notes")
+		s.in(plain)
+		for i := range 5 {
+			s.must(s.worker.WriteFile(fmt.Sprintf("show/cached/%d.tmp", i), nil, 0o644))
+		}
+		for v := range 3 {
+			from, to := fmt.Sprint("/v", v), fmt.Sprint("/v", v+1)
+			s.sh(fmt.Sprintf("for d in listed cached; do rm $d%s; touch $d%s; done", from, to))
+			s.wantFailures(s.inUnconfirmed(s.listing("listed"+from, "listed"+to), "old", "/show"), nil, nil)
+			s.wantFailures(s.inUnconfirmed(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}}, "old", "/show"), nil, nil)
+		}
+		// What the pattern leaves in sight is still guarded against a run without it.
+		s.sh("rm cached/*; touch cached/a cached/b cached/c")
+		s.inUnconfirmed(plain, "old", "/show")
+		s.wantFailures(s.inUnconfirmed(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}}, "old", "/show"), nil, []string{"cached"})
+	})
+}
+
 func TestAMountPassesOnlyForTheFolderThatItShows(t *testing.T) {
 	for before, wasMounted := range map[string]bool{"touch show/a show/b show/frame": false, "touch ../volume/a ../volume/b ../volume/frame": true} {
 		withStudio(t, withACLs, func(s studio) {

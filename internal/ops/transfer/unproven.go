@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A mount that no import has seen leaves no trace, so only the operator can tell its absence from a removal. But a mount takes or
@@ -14,12 +17,26 @@ import (
 
 const howToDeleteFolders = "as if a mount were missing, so nothing of that is deleted. If none is missing, add --delete-folders"
 
-// originOf tells a local folder from any other that has had its path, however it is mounted. It is never zero.
-func originOf(dir *node) uint32 { return max(uint32(hashWords(uint64(dir.Ino), uint64(dir.born))), 1) }
+// originOf tells a local folder from any other that has had its path, however it is mounted. It is even, and never zero.
+func originOf(dir *node) uint32 {
+	return max(uint32(hashWords(uint64(dir.Ino), uint64(dir.born)))&^1, 2)
+}
+
+// narrowOriginOf is odd. It holds only for jobs with the same patterns, which cannot delete what those hide.
+func (j *Job) narrowOriginOf(dir *node) uint32 {
+	return uint32(xxh3.HashStringSeed(strings.Join(slices.Sorted(slices.Values(j.Exclude)), "\x00"), uint64(originOf(dir)))) | 1
+}
+
+func (j *Job) isOrigin(f *folder) bool {
+	return f.to.origin() == originOf(f.from) || f.to.origin() == j.narrowOriginOf(f.from)
+}
+
+// mayBeOrigin reports whether a job with any patterns might take the folder for its copy's origin.
+func (f *folder) mayBeOrigin() bool { return f.to.origin() == originOf(f.from) || f.to.origin()&1 != 0 }
 
 // spareUnproven reports the deletions that a missing mount would explain, and returns the other entries.
 func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*entry) (_, _ []*entry) {
-	if _, imports := j.bare.target.(*cluster); !imports || !f.entered || f.everyShare {
+	if _, imports := j.bare.target.(*cluster); !imports || !f.entered {
 		return present, absent
 	}
 	lost, lostFiles := j.countCopies(absent)
@@ -31,15 +48,13 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 	if confirmed {
 		return present, absent
 	}
-	isOrigin, losesMost := f.to.origin() == originOf(f.from), lostFiles > keptFiles && f.only.isWhole()
-	if isOrigin && losesMost {
-		if err := j.setFolderPrint(ctx, f, folderPrint(0, f.to.folderMark())); err != nil {
-			j.fail(ctx, f.to, fmt.Errorf("the source lacks most of its files, and that cannot be noted, so nothing is copied into it: %w", err))
-			return nil, nil
-		}
+	isOrigin, losesMost := j.isOrigin(f), lostFiles > keptFiles && f.only.isWhole()
+	if err := j.reviewOrigin(ctx, f, present, losesMost); err != nil {
+		j.fail(ctx, f.to, fmt.Errorf("the source lacks most of its files, and that cannot be noted, so nothing is copied into it: %w", err))
+		return nil, nil
 	}
 	switch {
-	case !j.mayDelete(f):
+	case !j.mayDelete(f) || f.everyShare:
 		return present, absent
 	case losesMost:
 		j.fail(ctx, f.to, fmt.Errorf("the source lacks %d of its %d files, %s", lostFiles, lostFiles+keptFiles, howToDeleteFolders))
@@ -50,6 +65,53 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 	}
 	isSpared := func(e *entry) bool { return j.spareFolder(ctx, e) }
 	return slices.DeleteFunc(present, isSpared), slices.DeleteFunc(absent, isSpared)
+}
+
+// reviewOrigin comes before any copy. No job adds a file to a copy that keeps its origin without having weighed the whole of that.
+func (j *Job) reviewOrigin(ctx context.Context, f *folder, present []*entry, losesMost bool) error {
+	addsFile := func(e *entry) bool { return !e.from.IsDir() && (e.old == nil || e.old.IsDir()) }
+	switch {
+	case j.DryRun || f.made || !f.mayBeOrigin():
+		return nil
+	case losesMost:
+		return j.setFolderPrint(ctx, f, folderPrint(0, f.to.folderMark()))
+	case f.only.isWhole() && !f.everyShare && !f.hidesCopies || !slices.ContainsFunc(present, addsFile):
+		return nil
+	}
+	shown, hidden, err := j.weighWhole(ctx, f)
+	if err == nil && shown >= 0 && shown+hidden >= 0 {
+		return nil
+	}
+	var origin uint32
+	if err == nil && shown >= 0 && j.isOrigin(f) {
+		// Another share may have taken the origin away, and then copied the strays that have just been counted.
+		if now, err := describeAgain(ctx, j.target, f.to); err == nil && now.Original == f.to.Original {
+			origin = j.narrowOriginOf(f.from)
+		}
+	}
+	return j.setFolderPrint(ctx, f, folderPrint(origin, f.to.folderMark()))
+}
+
+// weighWhole returns how many more of a copy's files the source has than it lacks, among the names that the patterns show and
+// among those that they hide. A file that a list names for deletion counts on neither side.
+func (j *Job) weighWhole(ctx context.Context, f *folder) (shown, hidden int, _ error) {
+	copies, err := j.target.list(ctx, new(*f.to))
+	originals, unlisted := j.source.list(ctx, new(*f.from))
+	has, listed := nameSet(originals), j.Only.of(f.from)
+	for _, old := range copies {
+		weight := 1
+		if old.IsDir() || partialName.MatchString(old.name) {
+			continue
+		} else if has[old.name] == nil {
+			weight = -1
+		}
+		if !j.isContent(old) {
+			hidden += weight
+		} else if isNamed := !listed.isWhole() && listed.at(old.name).isWhole(); weight > 0 || !isNamed || !j.Delete {
+			shown += weight
+		}
+	}
+	return shown, hidden, cmp.Or(err, unlisted)
 }
 
 // countCopies leaves out the probes of other shares.
