@@ -136,23 +136,66 @@ func TestTheRepeatOfAKilledRemovalTakesNoNewTree(t *testing.T) {
 
 func TestAMomentOfAWrongCalendarLetsNoRepeatTakeANewTree(t *testing.T) {
 	withShot(t, func(s studio) {
-		laptop, err := s.Client(s.ctx, "laptop", "a")
-		s.must(err, s.tree.MkdirAll("show"+deepFolder, 0o755))
-		go func() { _ = trees.NewJob(laptop, root).Remove(s.ctx, "/show") }()
-		s.awaitHidden()
-		laptop.Close()
-		s.must(s.tree.MkdirAll("show/new", 0o755))
-		time.Sleep(time.Minute)
-		for _, by := range []time.Duration{365 * 24 * time.Hour, -365 * 24 * time.Hour} {
-			for _, name := range s.Names(simcluster.AllNodes) {
-				s.Clock(string(name)).Jump(by)
+		err := s.repeatKilledRemoval(func() {
+			for _, by := range []time.Duration{365 * 24 * time.Hour, -365 * 24 * time.Hour} {
+				for _, name := range s.Names(simcluster.AllNodes) {
+					s.Clock(string(name)).Jump(by)
+				}
+				time.Sleep(2 * time.Minute)
 			}
-			time.Sleep(2 * time.Minute)
-		}
-		if err := s.job(root).Remove(s.ctx, "/show"); err == nil || !strings.Contains(err.Error(), "left alone") {
+		})
+		if err == nil || !strings.Contains(err.Error(), "left alone") {
 			s.Errorf("the repeat gives %v", err)
 		}
 	})
+}
+
+// repeatKilledRemoval returns the outcome of a repeat that finds a new tree.
+func (s studio) repeatKilledRemoval(meanwhile func()) error {
+	laptop, err := s.Client(s.ctx, "laptop", "a")
+	s.must(err, s.tree.MkdirAll("show"+deepFolder, 0o755))
+	go func() { _ = trees.NewJob(laptop, root).Remove(s.ctx, "/show") }()
+	s.awaitHidden()
+	laptop.Close()
+	s.must(s.tree.MkdirAll("show/new", 0o755))
+	time.Sleep(time.Minute)
+	meanwhile()
+	return s.job(root).Remove(s.ctx, "/show")
+}
+
+func TestAStartWithAWrongCalendarLetsNoRepeatTakeANewTree(t *testing.T) {
+	withShot(t, func(s studio) {
+		err := s.repeatKilledRemoval(func() {
+			s.Kill(simcluster.AllNodes)
+			for _, name := range s.Names(simcluster.AllNodes) {
+				s.Clock(string(name)).Jump(365 * 24 * time.Hour)
+			}
+			s.Start(simcluster.AllNodes)
+			time.Sleep(2 * time.Minute)
+		})
+		if err == nil || !strings.Contains(err.Error(), "left alone") {
+			s.Errorf("the repeat gives %v", err)
+		}
+	})
+}
+
+func TestAKilledRemovalIsForgottenAfterAMonth(t *testing.T) {
+	for days, isRemembered := range map[int]bool{14: true, 16: false} {
+		withShot(t, func(s studio) {
+			err := s.repeatKilledRemoval(func() {
+				for range 2 {
+					s.Suspend(time.Duration(days) * 24 * time.Hour)
+					time.Sleep(time.Minute)
+					s.Kill(simcluster.AllNodes)
+					s.Start(simcluster.AllNodes)
+					time.Sleep(time.Minute)
+				}
+			})
+			if (err != nil) != isRemembered || err != nil && !strings.Contains(err.Error(), "left alone") {
+				s.Errorf("after twice %d days the repeat gives %v", days, err)
+			}
+		})
+	}
 }
 
 func TestTheNextRunOfAFinishedRemovalOfAHardLinkSucceeds(t *testing.T) {

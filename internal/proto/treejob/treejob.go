@@ -4,6 +4,7 @@ package treejob
 
 import (
 	"context"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -88,6 +89,8 @@ type Job struct {
 	Unheard bool
 	// Lineage stands in for a Path that the caller has not sent. It is the Lineage of the Source's folder as the job began, or zero.
 	Lineage uint64
+	// Waited is how long owners have seen it Unheard and over, by their steady clocks. A node of 0.5.0 drops it.
+	Waited time.Duration
 }
 
 // Run is one owner's attempt at a job. An earlier owner's may still be making changes.

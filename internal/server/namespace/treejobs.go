@@ -17,21 +17,34 @@ const (
 	keepOutcomesFor = 5 * time.Minute
 	// keepUnheardFor is how much later the repeat of a killed removal may come.
 	keepUnheardFor = 30 * 24 * time.Hour
+	// AgeOutcomesEvery is also how much of its first ageing can be from before an outcome.
+	AgeOutcomesEvery = time.Hour
 )
 
 func jobKey(id uint64) string { return key(classJob, id) }
 
-// Jobs returns the shard's jobs that are not over, and drops a batch of old outcomes.
-func (t *Txn) Jobs(calendar *clock.Calendar) (running []treejob.Job, _ error) {
+// Jobs returns the shard's jobs that are not over, and drops a batch of old outcomes. An unheard one keeps a new tree from a
+// repeat, so no calendar ends it: it ages only by the steady time that its owners say has passed.
+func (t *Txn) Jobs(calendar *clock.Calendar, passed time.Duration) (running []treejob.Job, _ error) {
 	var old []string
+	var aged []treejob.Job
 	err := each(t.Map, key(classJob), key(classJob+1), func(key string, job treejob.Job) bool {
-		if !job.Status.Over {
+		switch {
+		case !job.Status.Over:
 			running = append(running, job)
-		} else if age := calendar.Distance(time.Unix(0, int64(job.EndedAt))); age > keepOutcomesFor && (!job.Unheard || age > keepUnheardFor) && !batchSize.Reached(len(old)) {
+		case batchSize.Reached(len(old) + len(aged)):
+		case job.Unheard && job.Waited <= keepUnheardFor+AgeOutcomesEvery:
+			if job.Waited += passed; passed > 0 {
+				aged = append(aged, job)
+			}
+		case job.Unheard || calendar.Distance(time.Unix(0, int64(job.EndedAt))) > keepOutcomesFor:
 			old = append(old, key)
 		}
 		return true
 	})
+	for _, job := range aged {
+		t.put(jobKey(job.ID), &job)
+	}
 	for _, key := range old {
 		t.delete(key)
 		t.Summary.Jobs--

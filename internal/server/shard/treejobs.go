@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
@@ -31,6 +32,8 @@ type treeJobs struct {
 	starting atomic.Bool
 	runs     map[uint64]*jobRun
 	arrivals arrivals
+	// aged is the moment up to which outcomes have been aged, or zero while there are no jobs.
+	aged clock.Instant
 }
 
 type jobRun struct {
@@ -137,11 +140,16 @@ func (o foreman) job(ctx context.Context, id uint64) (job treejob.Job, _ error) 
 // resumeJobs starts those that have no runner here. The caller holds o.mu.
 func (o foreman) resumeJobs() {
 	if o.commits.Summary().Jobs == 0 || o.host.quiesced.Load() {
+		o.treeJobs.aged = 0
 		return
 	}
+	now := o.host.Clock.Now()
+	o.treeJobs.aged = cmp.Or(o.treeJobs.aged, now)
+	passed := now.Sub(o.treeJobs.aged).Truncate(namespace.AgeOutcomesEvery)
+	o.treeJobs.aged = o.treeJobs.aged.Add(passed)
 	o.spawnUnlessRunning(&o.treeJobs.starting, "resume clones and removals", func() error {
 		return o.commits.Update(o.ctx, func(t *namespace.Txn) error {
-			running, err := t.Jobs(o.host.calendar)
+			running, err := t.Jobs(o.host.calendar, passed)
 			for _, job := range running {
 				o.start(job.ID)
 			}
