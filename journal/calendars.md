@@ -34,7 +34,7 @@ A node that has seen no snapshot since its start believes its calendar, so a sta
 | Backups' order and pruning | They go by number and count. Later names follow the wrong one by milliseconds. | The same. | |
 | Backups' turns and pins | They use conditional writes and steady clocks. | The same. | |
 | `finalize --after` | It finalized at once, for good. | It waits while the calendar is wrong. | Rule 2. |
-| The outcome of a killed `shoal rm` | A month's jump dropped it, so the repeat removed a new tree. | The same. | Rule 2. |
+| The outcome of a killed `shoal rm` | A month's jump dropped it, so the repeat removed a new tree. | The same. | [Only steady time counts](bugs/G38-a-wrong-calendar-forgets-a-killed-removal.md). |
 | Jobs' runs, purging, grace periods, silent clients, kept answers, probation and evictions | They use steady clocks, or count rounds, or never end. | The same. | |
 | A silent maker's unclosed file | Another's `chmod` froze it a day early. A future mtime barred that for good. | It waited. | Rule 2, and a day by the owner's steady clock is enough. |
 | A pack's age, for compaction and storage classes | A future pack held back all behind it. A jump compacts early, which only costs money. | Compaction waited. | Rule 1. |
@@ -54,11 +54,8 @@ A node that has seen no snapshot since its start believes its calendar, so a sta
 
 ## What is left
 
-A second reader, a model, went through the four points that were left. One could be narrowed, and all are now [assumptions](../docs/manual/guarantees.md#what-may-fail-and-what-is-assumed). Only the last was tested, and the others were judged by reading.
+What was left was first written into the guarantees as assumptions. That weakened a promise and mended nothing, so they are gone again.
+Two cases are fixed: [a checkpoint's wrong time](bugs/G34-a-wrong-time-that-has-passed.md) and [a killed removal's outcome](bugs/G38-a-wrong-calendar-forgets-a-killed-removal.md). Two are known issues, whose files have the options.
 
-| What | Its harm | Why it stays |
-| --- | --- | --- |
-| `finalize --after`, `slow --for` and `--expires` turn a duration into a time on the operator's machine. | The end is wrong, and an early finalizing closes the way back. No data is lost. | A node's calendar is no surer, and a credential can be issued with no node running. `status` and the lists show the end. |
-| Rule 2 believes the calendar that a process starts with, and any that lasts a day. | It can cost one snapshot early, freeze a silent maker's file, or drop the outcome of a killed removal. | A new process cannot tell a wrong calendar from a long stop. |
-| A salvage compares two nodes' times to tell whether the history is out of date. | It needs the configuration and the watermarks lost. If a seal's time is too early, a later run is passed over, which the report says. If it is too late, an undone run comes back. | Two runs from one backup share their epochs and positions, so only time orders them. To discount a future seal would swap the second harm for the first. |
-| A salvage discounted a checkpoint's wrong time only while that was still to come. | It vouched for changes that it had lost. | [It now also goes by the later watermarks](bugs/G34-a-wrong-time-that-has-passed.md). Without one, nothing contradicts the time. |
+- [G36](bugs/G36-a-node-believes-its-first-calendar.md): rule 2 believes the calendar that a process starts with, and any that lasts a day. `finalize --after`, `slow --for` and `--expires` believe the operator's, since a node's is no surer and a credential can be issued with none running.
+- [G37](bugs/G37-a-salvage-orders-runs-by-the-calendar.md): a salvage with neither the configuration nor the watermarks has only times to order two runs by.

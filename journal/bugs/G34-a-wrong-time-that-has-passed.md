@@ -10,4 +10,4 @@
 
 **Test.** `watermark.TestACheckpointsWrongTimeDoesNotVouchForLaterChangesOnceItHasPassed`, seen to fail without the fix.
 
-**What is left.** The watermarks may be lost too, or lack the last seconds. The guarantees state that as an assumption.
+**What is left.** The watermarks may be lost too, or lack the last seconds. That is part of [G37](G37-a-salvage-orders-runs-by-the-calendar.md).

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestTheReadOnlyFileOfAnInterruptedMakerIsPublishedOnlyOnRequest(t *testing.T) {
@@ -79,6 +80,22 @@ func TestAWrongCalendarPublishesNoFileOfASilentMaker(t *testing.T) {
 			for _, node := range p.cluster.Names("nodes") {
 				p.cluster.Clock(string(node)).Jump(2 * fsop.KeepSilentFor)
 			}
+		}) {
+			p.Error("the file is immutable")
+		}
+	})
+}
+
+func TestAStartWithAWrongCalendarPublishesNoFileOfASilentMaker(t *testing.T) {
+	knownbug.Open(t, "G36", "the file is immutable")
+	withPair(t, func(ctx context.Context, p pair) {
+		if publishBesideASilentMaker(ctx, p, func(ident.Ino) {
+			p.cluster.Kill("nodes")
+			for _, node := range p.cluster.Names("nodes") {
+				p.cluster.Clock(string(node)).Jump(2 * fsop.KeepSilentFor)
+			}
+			p.cluster.Start("nodes")
+			time.Sleep(time.Minute)
 		}) {
 			p.Error("the file is immutable")
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -64,13 +65,30 @@ func TestASalvageWithNoWatermarksAfterARestoreBringsNothingUndoneBack(t *testing
 
 // The restored run leaves one shard as the backup had it, so only the lineage tells that its later checkpoints are undone.
 func TestASalvageWithNoWatermarksBringsNothingUndoneBackToAQuietShard(t *testing.T) {
+	salvageAQuietShard(t, 0)
+}
+
+func TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead(t *testing.T) {
+	knownbug.Open(t, "G37", "the salvage has taken the undone run")
+	salvageAQuietShard(t, time.Hour)
+}
+
+// salvageAQuietShard sets the calendars ahead for the run that is undone.
+func salvageAQuietShard(t *testing.T, ahead time.Duration) {
 	simulate(t, simcluster.Options{Seed: 87, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
 		w.put(ident.Root, "sunday", 1000)
 		w.must(w.Stop(w.ctx))
 		restore, ledger := backUp(w), watermark.Key(w.config().Cluster)
+		jump := func(by time.Duration) {
+			for _, name := range w.Names(simcluster.AllNodes) {
+				w.Clock(string(name)).Jump(by)
+			}
+		}
+		jump(ahead)
 		w.startAll()
 		w.put(ident.Root, "monday", 1000)
 		w.must(w.Stop(w.ctx))
+		jump(-ahead)
 		restore()
 		w.Wipe(simcluster.AllNodes)
 		w.must(w.Admin().Resume(w.ctx))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -47,6 +48,20 @@ func TestACalendarThatFlapsNeitherEndsNorEmptiesASeries(t *testing.T) {
 		}
 		w.wantSnapshotsAt(170*time.Second, "[0000Z 0001Z 0002Z]")
 		w.wantSnapshotsAt(190*time.Second, "[0001Z 0002Z 0003Z]")
+	})
+}
+
+func TestAStartWithAWrongCalendarExpiresNoSnapshot(t *testing.T) {
+	knownbug.Open(t, "G36", "the snapshots are [auto-2000-01-02")
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 2}, func(w world) {
+		w.must(w.Admin().ScheduleSnapshots(w.ctx, time.Hour, 1, nil))
+		w.wantSnapshotsAt(30*time.Second, "[0000Z]")
+		w.Kill(simcluster.AllNodes)
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.Clock(string(name)).Jump(24 * time.Hour)
+		}
+		w.Start(simcluster.AllNodes)
+		w.wantSnapshotsAt(2*time.Minute, "[0000Z]")
 	})
 }
 
