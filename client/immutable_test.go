@@ -139,6 +139,19 @@ func TestTheFileOfADeadMakerIsPublishedOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestAChmodSoonPublishesTheFileThatAClientLeftOpenAtItsClose(t *testing.T) {
+	withClients(t, func(t *testing.T, _ *simcluster.Cluster, a, b *client.FS) {
+		startTexture(t, a, 0o444)
+		expect(t, a.Close(), nil)
+		if time.Sleep(15 * time.Second); isImmutable(b, "published/wood") {
+			t.Error("the unfinished file was published unasked")
+		}
+		if expect(t, b.Chmod("published/wood", 0o444), nil); !isImmutable(b, "published/wood") {
+			t.Error("the file is still mutable")
+		}
+	})
+}
+
 func TestAChmodDoesNotPublishTheOpenFileOfAMakerWhoseConnectionsAreReset(t *testing.T) {
 	withClients(t, func(t *testing.T, cluster *simcluster.Cluster, a, b *client.FS) {
 		file := startTexture(t, a, 0o644)

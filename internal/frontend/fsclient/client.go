@@ -249,6 +249,7 @@ func (c *Client) Close() {
 			c.refund(ino)
 		}
 		c.closeWritten()
+		c.making.giveUpAll()
 	}
 	c.finishTelling()
 	c.spawnMu.Lock()

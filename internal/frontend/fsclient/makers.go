@@ -13,7 +13,10 @@ import (
 
 // making has the Files that may have made an inode which is fsop.Unclosed, and for each whether that is sure. The client keeps
 // naming those inodes to their owners.
-type making struct{ files sync.Map }
+type making struct {
+	files    sync.Map
+	givingUp sync.Map // has a channel for each word of a file given up that is under way
+}
 
 func (m *making) inodes(sure bool) (inodes []ident.Ino) {
 	for key, isSure := range m.files.Range {
@@ -25,17 +28,18 @@ func (m *making) inodes(sure bool) (inodes []ident.Ino) {
 }
 
 func (c *Client) keepMaking() {
-	c.tellOfMaking(c.making.inodes(true), fsop.KeepRequest{})
-	c.tellOfMaking(c.making.inodes(false), fsop.KeepRequest{Unsure: true})
+	for _, sure := range []bool{true, false} {
+		c.inBatches(c.making.inodes(sure), fsop.KeepMakingFor, func(ctx context.Context, batch []ident.Ino) error {
+			return c.tellOfMaking(ctx, batch, fsop.KeepRequest{Unsure: !sure})
+		})
+	}
 }
 
-func (c *Client) tellOfMaking(inodes []ident.Ino, how fsop.KeepRequest) {
-	c.inBatches(inodes, fsop.KeepMakingFor, func(ctx context.Context, batch []ident.Ino) error {
-		req := how
-		req.Client, req.Shard, req.Making = c.id, batch[0].Shard(), batch
-		_, err := call(ctx, c, fsop.Keep, req.Shard, &req)
-		return err
-	})
+// tellOfMaking is for inodes of one shard.
+func (c *Client) tellOfMaking(ctx context.Context, inodes []ident.Ino, req fsop.KeepRequest) error {
+	req.Client, req.Shard, req.Making = c.id, inodes[0].Shard(), inodes
+	_, err := call(ctx, c, fsop.Keep, req.Shard, &req)
+	return err
 }
 
 // BeMaker says that f has made its file, which may be fsop.Unclosed. That stays mutable for as long as f is open.
@@ -57,8 +61,26 @@ func (f *File) isSurelyMaker() bool {
 
 // giveUpMaking follows a close. If that was a maker's, it has not finished its file.
 func (f *File) giveUpMaking() {
-	if sure, _ := f.client.making.files.LoadAndDelete(f); sure == true {
-		f.client.tellOfMaking([]ident.Ino{f.ino}, fsop.KeepRequest{GivenUp: true})
+	c := f.client
+	if sure, _ := c.making.files.LoadAndDelete(f); sure != true {
+		return
+	}
+	done := make(chan struct{})
+	c.making.givingUp.Store(done, nil)
+	c.spawn(func() {
+		ctx, cancel := context.WithTimeout(c.life, fsop.KeepMakingFor)
+		defer cancel()
+		_ = c.tellOfMaking(ctx, []ident.Ino{f.ino}, fsop.KeepRequest{GivenUp: true}) // Without this word the file only stays mutable for longer.
+		c.making.givingUp.Delete(done)
+		close(done)
+	})
+}
+
+// giveUpAll is for the files that are still open as the client ends. Its silence alone would be no sign, since it might be cut off.
+func (m *making) giveUpAll() {
+	for key := range m.files.Range {
+		f, _ := key.(*File)
+		f.giveUpMaking()
 	}
 }
 

@@ -69,13 +69,14 @@ func (c *Client) refund(ino ident.Ino) {
 	})
 }
 
-// finishTelling gives the losses, refunds and closes that are under way a moment, before the client's end cuts them off.
+// finishTelling gives the losses, refunds, closes and files given up that are under way a moment, before the client's end cuts them off.
 func (c *Client) finishTelling() {
 	ctx, cancel := context.WithTimeout(c.life, time.Second)
 	defer cancel()
 	c.tellLastLosses(ctx)
 	awaitAll(ctx, &c.refunds.underWay)
 	awaitAll(ctx, &c.closings.underWay)
+	awaitAll(ctx, &c.making.givingUp)
 }
 
 // madeSince waits for the refunds that are under way, and reports whether there have been more than a count.
