@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -33,7 +34,7 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 		if err == nil {
 			lookAhead(ops, r, n, call)
 		}
-		if err == nil && call.OnlyWalks() {
+		if err == nil && onlyWalks(r, call) {
 			if attr, err = ops.withFreshAccess(r.Context(), attr); err != nil {
 				return err
 			} else if _, err = ops.prepareToShow(r, n, &attr); err != nil {
@@ -148,7 +149,13 @@ func walksUncached(client *fsclient.Client, r *request, n *node) bool {
 		return false
 	}
 	call, err := r.Thread().WaitingCall()
-	return err == nil && call.OnlyWalks()
+	return err == nil && onlyWalks(r, call)
+}
+
+// onlyWalks reports whether a GETATTR is known to serve nothing but a check of permissions. A stat sends the same request for
+// each folder on its way as for the inode that it is about, and only its kernel stack tells them apart.
+func onlyWalks(r *request, call thread.Call) bool {
+	return call.OnlyWalks() || stageOf(r) == thread.Walking
 }
 
 func (ops *nameOps) readlink(r *request, n *node) error {

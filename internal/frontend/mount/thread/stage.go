@@ -29,7 +29,7 @@ func (id ID) Stage() Stage {
 	switch {
 	case isIn("vfs_rename"), isIn("vfs_rmdir"):
 		return Changing
-	case isIn("link_path_walk"):
+	case isIn("link_path_walk") && !isIn("fuse_update_get_attr"): // The second asks for attributes that its caller will read.
 		return Walking
 	case bytes.Contains(stack, []byte(" ovl_")), bytes.Contains(stack, []byte(" ecryptfs_")):
 		return Stacked
