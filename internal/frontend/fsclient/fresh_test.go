@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -51,10 +52,16 @@ func (f *freshFile) check(err error) {
 }
 
 // reader returns a new client that has looked at the file.
-func (f *freshFile) reader() (*fsclient.Client, *fsop.Inode) {
+func (f *freshFile) reader() (*fsclient.Client, *fsop.Inode) { return f.look(f.newClient()) }
+
+func (f *freshFile) newClient() *fsclient.Client {
 	f.readers++
 	c, err := f.cluster.Client(f.t.Context(), fmt.Sprint("reader", f.readers), f.zone)
 	f.check(err)
+	return c
+}
+
+func (f *freshFile) look(c *fsclient.Client) (*fsclient.Client, *fsop.Inode) {
 	inode, _, err := c.Stat(f.t.Context(), f.writer.Ino())
 	f.check(err)
 	return c, &inode
@@ -76,6 +83,31 @@ func TestOnlyTheFirstReadersOfANewFileGoToItsOwner(t *testing.T) {
 			if got := f.readAll(f.reader()); got != want {
 				t.Errorf("reader %d got %d bytes from the owner, not %d", i, got, want)
 			}
+		}
+	})
+}
+
+func TestAListingNeitherCostsNorTakesAFirstReadersPlace(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		time.Sleep(10 * time.Second) // until the file is leased again
+		lister := func() *fsclient.Client {
+			c := f.newClient()
+			_, err := c.List(t.Context(), ident.Root, 0, true)
+			f.check(err)
+			return c
+		}
+		for range 3 {
+			lister()
+		}
+		for i := range 2 {
+			if got := f.readAll(f.look(lister())); got != len(f.data) {
+				t.Errorf("reader %d got %d bytes from the owner after a listing", i, got)
+			}
+		}
+		late := lister()
+		before := late.Stats().Requests
+		if got := f.readAll(f.look(late)); got != 0 || late.Stats().Requests != before {
+			t.Errorf("a later reader got %d bytes from the owner, and asked %d times for the inode", got, late.Stats().Requests-before)
 		}
 	})
 }

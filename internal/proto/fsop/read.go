@@ -55,7 +55,7 @@ type ListRequest struct {
 	Dir    ident.Ino
 	After  Cookie
 	Limit  uint32 // at most MaxDirPage
-	Inodes bool   // also send the inodes that are on this shard
+	Inodes bool   // also send the inodes that are on this shard, though the owner may leave any out
 	// Settled asks for those of them that are unlikely to change, if the directory is small. The owner may send none.
 	Settled bool
 }

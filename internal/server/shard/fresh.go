@@ -18,6 +18,8 @@ const (
 	firstReaders = 2
 	// invitationBits sizes the table of files. A file that another pushes out invites first readers again.
 	invitationBits = 12
+	// leastAwaited is the size from which the detour through a cache node costs more than a request for the inode.
+	leastAwaited = 256 << 10
 )
 
 // invitations keeps a crowd from reading a new file at its owner. Most new files have one reader, for whom a cache node
@@ -35,7 +37,7 @@ type invitation struct {
 
 // limit clears the chunks' Fresh unless the reader, which may be zero, is among the file's first.
 func (in *invitations) limit(file *fsop.Attr, chunks []fsop.ChunkRef, reader ident.Client) {
-	if !slices.ContainsFunc(chunks, func(c fsop.ChunkRef) bool { return c.Fresh }) || reader != 0 && in.admit(file, reader) {
+	if !hasFresh(chunks) || in.hasPlace(file, reader, true) {
 		return
 	}
 	for i := range chunks {
@@ -43,20 +45,33 @@ func (in *invitations) limit(file *fsop.Attr, chunks []fsop.ChunkRef, reader ide
 	}
 }
 
-func (in *invitations) admit(file *fsop.Attr, reader ident.Client) bool {
+// awaits reports whether a file is worth a request of the reader's own, which would make it one of the first.
+func (in *invitations) awaits(file *fsop.Inode, reader ident.Client) bool {
+	return file.Size >= leastAwaited && hasFresh(file.Chunks) && in.hasPlace(&file.Attr, reader, false)
+}
+
+func hasFresh(chunks []fsop.ChunkRef) bool {
+	return slices.ContainsFunc(chunks, func(c fsop.ChunkRef) bool { return c.Fresh })
+}
+
+// hasPlace reports whether a reader is among a file's first, or can still be. With take, it then is.
+func (in *invitations) hasPlace(file *fsop.Attr, reader ident.Client, take bool) bool {
+	if reader == 0 {
+		return false
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	f := &in.files[uint64(file.Ino)*0x9e3779b97f4a7c15>>(64-invitationBits)]
+	slot := &in.files[uint64(file.Ino)*0x9e3779b97f4a7c15>>(64-invitationBits)]
+	f := *slot
 	if f.ino != file.Ino || f.version != file.DataVersion {
-		*f = invitation{ino: file.Ino, version: file.DataVersion}
+		f = invitation{ino: file.Ino, version: file.DataVersion}
 	}
-	for i, known := range f.readers {
-		if known == 0 || known == reader {
-			f.readers[i] = reader
-			return true
-		}
+	place := slices.IndexFunc(f.readers[:], func(known ident.Client) bool { return known == 0 || known == reader })
+	if place >= 0 && take {
+		f.readers[place] = reader
+		*slot = f
 	}
-	return false
+	return place >= 0
 }
 
 // readFresh sends unflushed bytes of a chunk to one of its first readers, or names the replica in that reader's zone.

@@ -60,10 +60,15 @@ func appendInodeKeys(keys []fsop.Key, a *fsop.Attr) []fsop.Key {
 }
 
 // localInode returns an entry's inode if it can be sent along: it is on this shard, no intent holds it, and it is current.
-// One that is not in its folder's project is left out too, since the reader may be confined to that.
-func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, reader ident.Client, listing bool) (*fsop.Inode, error) {
+// One that is not in its folder's project is left out too, since the asker may be confined to that. A listing invites nobody,
+// so it leaves out the files to which the asker could be invited by asking for them alone.
+func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, asker ident.Client, listing bool) (*fsop.Inode, error) {
 	if entry.Ino == 0 || entry.Ino.Shard() != o.id {
 		return nil, nil
+	}
+	reader := asker
+	if listing {
+		reader = 0
 	}
 	inode, err := v.Inode(entry.Ino)
 	if err == nil {
@@ -75,6 +80,9 @@ func (o *owner) localInode(v commit.View, dir *fsop.Attr, entry fsop.Entry, read
 		return nil, nil
 	}
 	if err == nil && dir.Project != 0 && inode.Project != dir.Project {
+		return nil, nil
+	}
+	if err == nil && listing && o.host.invited.awaits(inode, asker) {
 		return nil, nil
 	}
 	if err == nil {
@@ -166,7 +174,7 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 		}
 		for i := 0; withInodes && i < len(reply.Entries); i++ {
 			entry := &reply.Entries[i]
-			entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, 0, true)
+			entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, req.Holder, true)
 			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
 				missing = missing.Join(cold)
 			} else if err != nil {
