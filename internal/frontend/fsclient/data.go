@@ -126,8 +126,9 @@ func (c *Client) nameOf(ino ident.Ino, ref fsop.ChunkRef) chunk.Name {
 	return chunk.Name{Cache: c.router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}
 }
 
-// want starts to fetch what the cache lacks of a range of a file. The range lies within one window.
-func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64) (span, error) {
+// want starts to fetch what the cache lacks of a range of a file. The range lies within one window. inOrder says that it is part
+// of a stream, and so no tile.
+func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64, inOrder bool) (span, error) {
 	ref, err := c.chunkAt(ctx, inode, offset/chunk.Size)
 	s := span{from: int(offset % chunk.Size)}
 	s.to = min(s.from+int(end-offset), int(ref.Length))
@@ -159,7 +160,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	})
 	for _, e := range added {
 		c.data.inflow.begin(e.to - e.from)
-		fresh := ref.Fresh && (e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
+		fresh := ref.Fresh && (inOrder || e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
 		c.spawn(func() { c.fetch(name, e, fresh) })
 	}
 	s.missed = len(added) > 0

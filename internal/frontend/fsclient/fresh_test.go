@@ -112,6 +112,44 @@ func TestAListingNeitherCostsNorTakesAFirstReadersPlace(t *testing.T) {
 	})
 }
 
+func (f *freshFile) readPiece(file *fsclient.File, inode *fsop.Inode, offset, length int) {
+	got := make([]byte, min(length, len(f.data)-offset))
+	_, err := file.ReadVersion(f.t.Context(), inode, got, uint64(offset))
+	if f.check(err); !bytes.Equal(got, f.data[offset:][:len(got)]) {
+		f.t.Errorf("the bytes at %d are wrong", offset)
+	}
+}
+
+func TestAFirstReadersSmallReadsInOrderGoPastTheCaches(t *testing.T) {
+	for _, piece := range []int{4 << 10, 10_001, 32 << 10} {
+		withFreshFile(t, func(t *testing.T, f *freshFile) {
+			c, inode := f.reader()
+			file := c.Open(inode.Ino)
+			for offset := 0; offset < len(f.data); offset += piece {
+				f.readPiece(file, inode, offset, piece)
+			}
+			if got := c.Stats(); got.FreshBytes != inode.Size || got.FetchedBytes != inode.Size {
+				t.Errorf("reads of %d bytes fetched %d of %d, and %d from the log", piece, got.FetchedBytes, inode.Size, got.FreshBytes)
+			}
+		})
+	}
+}
+
+func TestAFirstReadersTilesFetchOnlyThemselvesFromTheCaches(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		const header, tile = 4 << 10, 8 << 10
+		c, inode := f.reader()
+		file, offsets := c.Open(inode.Ino), []int{1 << 20, 1<<20 + tile, 1<<20 + 2*tile, 4 << 20, 64 << 10}
+		f.readPiece(file, inode, 0, header)
+		for _, offset := range offsets {
+			f.readPiece(file, inode, offset, tile)
+		}
+		if got := c.Stats(); got.FreshBytes != header || int(got.FetchedBytes) != header+len(offsets)*tile {
+			t.Errorf("%d bytes were fetched, and %d from the log", got.FetchedBytes, got.FreshBytes)
+		}
+	})
+}
+
 func TestAFirstReaderTurnsToTheCachesAfterAFlush(t *testing.T) {
 	withFreshFile(t, func(t *testing.T, f *freshFile) {
 		c, inode := f.reader()

@@ -132,13 +132,14 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 	split := min(windowEnd(offset), end)
 
 	// Both parts and the read-ahead are started before any is waited for.
-	first, err := f.client.want(ctx, inode, offset, split)
+	inOrder := f.stream.hasReadAllBefore(offset)
+	first, err := f.client.want(ctx, inode, offset, split, inOrder)
 	if err != nil {
 		return nil, err
 	}
 	var second span
 	if split < end {
-		if second, err = f.client.want(ctx, inode, split, end); err != nil {
+		if second, err = f.client.want(ctx, inode, split, end, inOrder); err != nil {
 			return nil, err
 		}
 	}

@@ -97,6 +97,13 @@ func (s *stream) ran(bytes uint64) bool {
 	return s.run >= bytes
 }
 
+// hasReadAllBefore reports whether the reads so far are one sequence from the file's start to an offset, or beyond.
+func (s *stream) hasReadAllBefore(offset uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return offset == 0 || offset <= s.next && s.run == s.next
+}
+
 // dropWindow evicts the window that has an offset of a file.
 func (c *Client) dropWindow(ctx context.Context, inode *fsop.Inode, offset uint64) {
 	if ref, err := c.chunkAt(ctx, inode, offset/chunk.Size); err == nil {
@@ -120,7 +127,7 @@ func (f *File) ExpectStream(ctx context.Context) {
 	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
 		inode := packed.unpack()
 		for from := uint64(0); from < min(inode.Size, chunk.Size) && f.client.data.inflow.hasRoom(f.client.data.windows.limit, f.client.clock.Now()); from += windowSize {
-			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size)) // the read meets any error again
+			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size), true) // the read meets any error again
 		}
 	}
 }
@@ -156,7 +163,7 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 			f.loadAhead(ctx, inode, from, to)
 			return
 		}
-		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to)); err != nil {
+		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to), true); err != nil {
 			f.stream.stoppedAt(from)
 			return
 		}
