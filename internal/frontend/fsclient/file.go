@@ -35,8 +35,7 @@ type File struct {
 	run      writeRun
 	// willClose is set by WillClose, before the file is in use.
 	willClose bool
-	// changingUntil is a clock.Instant before which reads go straight to the owner.
-	changingUntil atomic.Int64
+	changing  changing
 
 	sourceIsFar atomic.Bool
 	readOnce    atomic.Bool

@@ -5,15 +5,11 @@ import (
 	"context"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
-
-// changingFor is how long a file that got no lease is read from its owner before a lease is asked for again.
-const changingFor = 100 * time.Millisecond
 
 var errVersionGone = wire.Errorf(wire.Stale, "the file has changed since that version")
 
@@ -71,8 +67,8 @@ func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]by
 	if f.snapshot != 0 {
 		return f.readPast(ctx, buf, offset)
 	}
-	c := f.client
-	if until := f.changingUntil.Load(); until == 0 || int64(c.clock.Now()) >= until {
+	c, end := f.client, offset+uint64(len(buf))
+	if !f.changing.skipsCaches(c.clock) {
 		inode, held, err := c.Contents(ctx, f.ino)
 		if err == nil {
 			err = f.checkNotUndone(&inode.Attr)
@@ -84,17 +80,17 @@ func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]by
 			return nil, syscall.EISDIR
 		case offset >= inode.Size:
 			return nil, nil
-		case held == Lease{}:
-			f.changingUntil.Store(int64(c.clock.Now().Add(changingFor)))
-		default:
-			if until != 0 {
-				f.changingUntil.Store(0)
-			}
+		case held != Lease{}:
+			f.changing.noteLeased()
+		}
+		// An inode without a lease was current during this call, which is enough for one read.
+		if held != (Lease{}) || f.changing.cacheable(ctx, c, &inode, offset, end) {
 			if data, err := f.readCached(ctx, &inode, buf, offset); err == nil {
 				return data, nil
 			}
 		}
 	}
+	f.changing.next.Store(end)
 	data, _, err := f.readFromOwner(ctx, buf, offset)
 	return data, err
 }
