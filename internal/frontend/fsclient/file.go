@@ -32,6 +32,7 @@ type File struct {
 	// snapshot is the one that the file is read in, or zero for the live tree.
 	snapshot ident.Epoch
 	stream   stream
+	scatter  scatter
 	run      writeRun
 	// willClose is set by WillClose, before the file is in use.
 	willClose bool

@@ -139,8 +139,9 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 			return nil, err
 		}
 	}
-	f.readAhead(ctx, inode, offset, end, first.missed || second.missed)
-	if f.readOnce.Load() {
+	missed := first.missed || second.missed
+	f.readAhead(ctx, inode, offset, end, missed)
+	if missed || f.readOnce.Load() {
 		defer f.noteWait(f.client.clock.Now())
 	}
 	if len(first.extents) == 1 && first.to-first.from == len(buf) {

@@ -140,6 +140,11 @@ func (f *File) noteWait(since clock.Instant) {
 
 func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uint64, missed bool) {
 	c := f.client
+	if missed && f.sourceIsFar.Load() {
+		for _, index := range f.scatter.advance(inode.Size, offset, end) {
+			c.loadChunk(ctx, inode, index)
+		}
+	}
 	room := c.data.windows.limit
 	ahead, fetching := room/3, room/2
 	// A stream through a file that does not fit keeps nothing behind it, and so may have most of the cache ahead.
@@ -173,20 +178,25 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 // loadAhead has the nodes fetch the chunks that begin in a range for which the link has no room yet. The wait for the bucket
 // then passes meanwhile.
 func (f *File) loadAhead(ctx context.Context, inode *fsop.Inode, from, to uint64) {
-	c, s := f.client, &f.stream
+	s := &f.stream
 	s.mu.Lock()
 	first, end := max(s.loadedTo, (from+chunk.Size-1)/chunk.Size), (to+chunk.Size-1)/chunk.Size
 	s.loadedTo = max(first, end)
 	s.mu.Unlock()
 	for index := first; index < end; index++ {
-		ref, _ := c.chunkAt(ctx, inode, index) // The read meets any error again.
-		if name := c.nameOf(inode.Ino, ref); ref.Length > 0 && !ref.Fresh && !c.data.disk.HasSomeOf(name) {
-			c.spawn(func() {
-				ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
-				defer cancel()
-				_ = c.chunks.Load(ctx, name, 0)
-			})
-		}
+		f.client.loadChunk(ctx, inode, index)
+	}
+}
+
+// loadChunk has the nodes fetch a chunk, in the background.
+func (c *Client) loadChunk(ctx context.Context, inode *fsop.Inode, index uint64) {
+	ref, _ := c.chunkAt(ctx, inode, index) // The read meets any error again.
+	if name := c.nameOf(inode.Ino, ref); ref.Length > 0 && !ref.Fresh && !c.data.disk.HasSomeOf(name) {
+		c.spawn(func() {
+			ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
+			defer cancel()
+			_ = c.chunks.Load(ctx, name, 0)
+		})
 	}
 }
 
