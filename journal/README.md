@@ -84,6 +84,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Following a reader from frame to frame](sequences.md). How does read-ahead go past the end of a file?
 - [Reading over a full link](full-links.md). Why did read-ahead make single reads take 10 s?
 - [Prefetching folders and small files](prefetching.md). Why did a cold start of Python take 27 s?
+- [Five small fixes to reads](reading-fixes.md). What slowed starts beside a changing folder, fresh frames, and cold files out of order?
 - [Look-ups in shards that do not fit in memory](cold-metadata.md). How does a read load metadata without stalling its shard?
 
 ## Many shows on one tree

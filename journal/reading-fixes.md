@@ -1,0 +1,1 @@
+# Five small fixes to reads
