@@ -126,9 +126,17 @@ func (c *Client) nameOf(ino ident.Ino, ref fsop.ChunkRef) chunk.Name {
 	return chunk.Name{Cache: c.router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}
 }
 
-// want starts to fetch what the cache lacks of a range of a file. The range lies within one window. inOrder says that it is part
-// of a stream, and so no tile.
-func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64, inOrder bool) (span, error) {
+// purpose says why a range is wanted.
+type purpose int
+
+const (
+	forTile    purpose = iota // or for any other read out of order
+	forInOrder                // a read that follows all the bytes before it
+	forAhead                  // nobody reads it yet
+)
+
+// want starts to fetch what the cache lacks of a range of a file. The range lies within one window.
+func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64, why purpose) (span, error) {
 	ref, err := c.chunkAt(ctx, inode, offset/chunk.Size)
 	s := span{from: int(offset % chunk.Size)}
 	s.to = min(s.from+int(end-offset), int(ref.Length))
@@ -153,6 +161,8 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		from, to := s.from/grain*grain, min((s.to+grain-1)/grain*grain, int(ref.Length))
 		if inode.Size <= smallFile {
 			from, to = 0, int(ref.Length)
+		} else if ref.Fresh && why == forInOrder && offset >= longestHeader {
+			to = min(int(windowEnd(uint64(from))), int(ref.Length))
 		}
 		w, added = w.filled(from, to)
 		s.extents = w.covering(s.from, s.to)
@@ -160,7 +170,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	})
 	for _, e := range added {
 		c.data.inflow.begin(e.to - e.from)
-		fresh := ref.Fresh && (inOrder || e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
+		fresh := ref.Fresh && (why != forTile || e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
 		c.spawn(func() { c.fetch(name, e, fresh) })
 	}
 	s.missed = len(added) > 0

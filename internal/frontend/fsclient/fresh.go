@@ -6,9 +6,13 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
-// minFreshRead keeps tiles away from the log, since a whole record is read for any part of it. A stream's short reads go there all
-// the same, or a cache node would take the whole chunk from the log, and the reader would then take it again.
-const minFreshRead = 64 << 10
+const (
+	// minFreshRead keeps tiles away from the log, since a whole record is read for any part of it. A stream's short reads go there
+	// all the same, or a cache node would take the whole chunk from the log, and the reader would then take it again.
+	minFreshRead = 64 << 10
+	// A read in order that begins past longestHeader takes the rest of its window from the log, so that no record is read many times.
+	longestHeader = 16 << 10
+)
 
 // readFresh tries once to get an extent from the owner's log, and returns nil if the caches must be asked.
 func (c *Client) readFresh(ctx context.Context, name chunk.Name, e *extent) []byte {

@@ -130,6 +130,8 @@ func TestAFirstReadersSmallReadsInOrderGoPastTheCaches(t *testing.T) {
 			}
 			if got := c.Stats(); got.FreshBytes != inode.Size || got.FetchedBytes != inode.Size {
 				t.Errorf("reads of %d bytes fetched %d of %d, and %d from the log", piece, got.FetchedBytes, inode.Size, got.FreshBytes)
+			} else if windows := inode.Size/fsop.MaxIO + 1; got.Fetches > windows+6 {
+				t.Errorf("reads of %d bytes took %d fetches for %d windows", piece, got.Fetches, windows)
 			}
 		})
 	}

@@ -128,14 +128,14 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 	split := min(windowEnd(offset), end)
 
 	// Both parts and the read-ahead are started before any is waited for.
-	inOrder := f.stream.hasReadAllBefore(offset)
-	first, err := f.client.want(ctx, inode, offset, split, inOrder)
+	why := f.stream.purposeOf(offset)
+	first, err := f.client.want(ctx, inode, offset, split, why)
 	if err != nil {
 		return nil, err
 	}
 	var second span
 	if split < end {
-		if second, err = f.client.want(ctx, inode, split, end, inOrder); err != nil {
+		if second, err = f.client.want(ctx, inode, split, end, why); err != nil {
 			return nil, err
 		}
 	}

@@ -97,11 +97,14 @@ func (s *stream) ran(bytes uint64) bool {
 	return s.run >= bytes
 }
 
-// hasReadAllBefore reports whether the reads so far are one sequence from the file's start to an offset, or beyond.
-func (s *stream) hasReadAllBefore(offset uint64) bool {
+// purposeOf returns that of the next read.
+func (s *stream) purposeOf(offset uint64) purpose {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return offset == 0 || offset <= s.next && s.run == s.next
+	if offset == 0 || offset <= s.next && s.run == s.next {
+		return forInOrder
+	}
+	return forTile
 }
 
 // dropWindow evicts the window that has an offset of a file.
@@ -127,7 +130,7 @@ func (f *File) ExpectStream(ctx context.Context) {
 	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
 		inode := packed.unpack()
 		for from := uint64(0); from < min(inode.Size, chunk.Size) && f.client.data.inflow.hasRoom(f.client.data.windows.limit, f.client.clock.Now()); from += windowSize {
-			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size), true) // the read meets any error again
+			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size), forAhead) // the read meets any error again
 		}
 	}
 }
@@ -168,7 +171,7 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 			f.loadAhead(ctx, inode, from, to)
 			return
 		}
-		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to), true); err != nil {
+		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to), forAhead); err != nil {
 			f.stream.stoppedAt(from)
 			return
 		}
