@@ -61,7 +61,7 @@ var costs = []struct {
 	{"first open, read, close", cost{7, 2, 0, 0, 5}, firstRead(len(smallText), 4*kib)},
 	{"tile of 8 KiB", cost{1, 1, 0, 0, 12 * kib}, tile},
 	{"fresh frame, one read", cost{7, 2, 0, 0, frameBytes}, firstRead(frameBytes, frameBytes)},
-	{"fresh frame, reads of 32 KiB", cost{26, 5, 0, 0, frameBytes}, firstRead(frameBytes, 32*kib)},
+	{"fresh frame, reads of 32 KiB", cost{26, 3, 0, 0, frameBytes}, firstRead(frameBytes, 32*kib)},
 
 	// Repeated calls on another mount's file, two folders down, where the kernel caches as usual.
 	{"warm stat", cost{4, 0, 0, 0, 0}, warm((*scene).statAt)},
