@@ -36,6 +36,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [When a machine may be thrown away](stops-and-drains.md). How does "safe to delete" stay true when machines come back?
 - [Draining a node that is full of dirty data](draining-dirty-data.md). Does a handoff's pause grow with the unflushed data?
 - [A drain that has a deadline](drain-deadline.md). How do nine of twelve nodes leave within 30 s?
+- [Feeding the caches in a drain](caching-in-a-drain.md). How do a drain's frames reach the caches without delaying it?
 - [When a shard counts as served](served-shards.md). Why was `status` too hopeful?
 - [Machines that half work](half-working-machines.md). What finds a node that answers pings, but does no useful work?
 - [Spot nodes](spot-nodes.md). How may all the night's machines vanish at once?

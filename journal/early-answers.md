@@ -72,6 +72,25 @@ We expected render night's median wait to fall by two fifths, as a write's did. 
 starts slower, by [reading directly](direct-reads.md). `crowded-folder` got slower too, from 313 to 217 tasks a second in one run each, and we do not yet know which change did that.
 One suspect is that a look-up before a create is now leased, and a listing with it, where other mounts are about to revoke both.
 
+## A rename behind a close
+A close logs a record in the background, which clears the writer's name from the inode. A rename follows at once and builds on it. The close was not early, so the rename could not be, and crossed between zones twice.
+That record is now marked early if it outdates no key, though nobody is told of it early. That is safe for four reasons.
+
+- Logs commit in order, so two reports of the rename prove the close's commit too.
+- It revokes nothing and announces no size, so it needs only that commit. It is marked by the same test as any other, so every hidden change beneath it is early.
+- It writes only the inode's `Closer` and `Short`. Changes read those from the latest state, and a snapshot waits for every hidden record. No other read uses them, so none can tell that it has passed the close.
+- A close that makes a file immutable outdates its attributes, and takes the old path.
+
+One caller created a file, wrote 4 KiB, closed and renamed it. Both builds ran side by side on four cores, with journals in memory and the machine's load near 55, and took turns through a mount in each zone. These are medians in ms.
+
+| Round trips | The rename, before | After | All four calls, before | After |
+| --- | --- | --- | --- | --- |
+| Flat | 2.0, 2.1, 1.5 | 2.3, 1.6, 1.4 | 5.3, 5.3, 3.7 | 5.9, 4.1, 3.5 |
+| 1 ms and 0.2 | 4.1, 3.4, 4.1 | 3.2, 3.1, 3.0 | 9.6, 9.1, 10.0 | 9.0, 8.8, 8.6 |
+| 5 ms and 1 | 13.3, 12.7, 8.6 | 8.5, 8.0, 8.0 | 31.9, 28.9, 24.2 | 25.9, 23.9, 24.2 |
+
+So it saves one crossing, and nothing on a flat network, or where the owner is in the caller's zone. It costs the rename's three reports. A first series, on fresh clusters and a shared disk, showed no gain: its zoned renames varied from 3.4 to 7.5 ms with no change at all.
+
 ## Not done
 `mkdir` is still a transaction, at 4X+2S, since a new folder goes to another shard. An intent logged ahead of time for a blank inode would make it one commit, but the first
 change in the folder would then wait for that intent to finish. A create in a folder whose attributes other mounts hold still revokes them, at 2X+S.

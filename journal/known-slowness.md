@@ -10,4 +10,4 @@ Testers, all models, measured these on 0.5.0 with real mounts. A test that asser
 | G13 | Give each entry the group and the mode that it has, one at a time. | It takes 3.7 ms an entry. | Each is two commits. |
 | [V9](bugs/V9-growth-under-a-crowd.md#at-the-edge-of-the-cores) | Grow under 4,000 clients while the nodes' cores are over 90% busy. | Calls took 15 s and more, in three runs of three. | The greetings take a quarter of the cores. |
 
-Two more [leads](leads-stalls.md) are not listed, since neither has been shown to be a fault. Y15 is one stall of 1.9 s on four crowded cores, where the promise is 10 s. X66 is two heaps that rose from 90 to 116 MiB in a soak of an hour, which only a longer soak can tell from caches that fill.
+One more [lead](leads-stalls.md) is not listed, since it has not been shown to be a fault. Y15 is one stall of 1.9 s on four crowded cores, where the promise is 10 s.

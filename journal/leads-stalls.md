@@ -25,7 +25,7 @@ Each is a suspicion that a tester or a reviewer, a model, had left.
 
 ## Not tried
 
-- X66, which needs a soak of hours. One hour on 77a2350c passed, with 288 faults and 204 resizes. The heaps of two nodes rose from about 90 to 116 MiB, and had not levelled off.
+- A soak of hours, to show that the heap is flat now that [X66](bugs/X66-departed-shards-keep-their-memory.md) is fixed.
 - On full links, a flush logs that part of a sound file cannot be read.
 - On full cores, `shoal status` says that a worker must go through other nodes, and blames the firewall.
 - In an outage, a read of a file that had just been flushed waited for the bucket.
