@@ -4,7 +4,7 @@ The guarantees let the calendar jump. Yet three seconds of a wrong one [ended a 
 Leases and timers use steady clocks, and were sound. The faults were all where a calendar's time is stored, or is compared with one that was. There are two rules now.
 
 1. A stored time that is over a minute ahead says nothing (`clock.IsAhead`). It holds no work back, and outranks no later time.
-2. A step that cannot be undone does not follow a jump at once. `clock.Calendar` remembers for a day what the time would have been, and gives the answer that puts the step off.
+2. A step that cannot be undone does not follow a jump at once. `clock.Calendar` remembers for a day what the time would have been, and gives the answer that puts the step off. For a day after a start it also heeds [the store's clock](bugs/G36-a-node-believes-its-first-calendar.md), if that disagreed.
 
 ## The snapshot schedule
 
@@ -17,7 +17,7 @@ Leases and timers use steady clocks, and were sound. The faults were all where a
 | The first option, paced by the steady clock | Chosen. Every node notes when it sees a series' snapshot come. If its calendar has not kept time since, within a tenth of the period, the next waits for one whole real period. |
 
 Nothing new is stored, so it works beside 0.5.0 and on the trees that 0.5.0 has left with a future time. A short jump usually takes no snapshot at all.
-A node that has seen no snapshot since its start believes its calendar, so a start with a wrong one can cost one snapshot early. The next then comes a period later, and the alert fires meanwhile.
+A node that has seen no snapshot since its start has nothing to pace by, so it follows rule 2: the series must be due by every time that the node thinks possible.
 
 ## Every schedule, expiry and age
 
@@ -57,5 +57,5 @@ A node that has seen no snapshot since its start believes its calendar, so a sta
 What was left was first written into the guarantees as assumptions. That weakened a promise and mended nothing, so they are gone again.
 Two cases are fixed: [a checkpoint's wrong time](bugs/G34-a-wrong-time-that-has-passed.md) and [a killed removal's outcome](bugs/G38-a-wrong-calendar-forgets-a-killed-removal.md). Two are known issues, whose files have the options.
 
-- [G36](bugs/G36-a-node-believes-its-first-calendar.md): rule 2 believes the calendar that a process starts with, and any that lasts a day. `finalize --after`, `slow --for` and `--expires` believe the operator's, since a node's is no surer and a credential can be issued with none running.
+- [G36](bugs/G36-a-node-believes-its-first-calendar.md): rule 2 believes a calendar that the store's clock shares at the start, and any that lasts a day. `finalize --after`, `slow --for` and `--expires` believe the operator's, since a node's is no surer and a credential can be issued with none running.
 - [G37](bugs/G37-a-salvage-orders-runs-by-the-calendar.md): a salvage with neither the configuration nor the watermarks has only times to order two runs by.

@@ -41,6 +41,7 @@ type MemoryOptions struct {
 	LockedPrefix    string        // a Put under this prefix gets ErrDenied
 	FullAbove       int64         // if set, a Put of more bytes gets ErrFull
 	RangeLatency    time.Duration // passes before a Get of a range sets out
+	ClockAhead      time.Duration // of package time, in what a Get tells WithDates
 
 	// The chance, from 0 to 1, of each fault.
 	FalseNotFounds float64       // a Get of a range gives ErrNotFound for an object that exists
@@ -189,7 +190,7 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 // Get implements Bucket.
 func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag, error) {
 	m.mu.Lock()
-	delay := m.options.RangeLatency
+	delay, ahead := m.options.RangeLatency, m.options.ClockAhead
 	m.mu.Unlock()
 	if part != (Range{}) {
 		_ = travel(ctx, delay) // the request meets the end of ctx again
@@ -224,6 +225,7 @@ func (m *Memory) Get(ctx context.Context, key string, part Range) ([]byte, ETag,
 	if err != nil {
 		return nil, "", fmt.Errorf("get %s: %w", key, err)
 	}
+	TellDate(ctx, time.Now().Add(ahead))
 	return got.data, got.etag, nil
 }
 

@@ -19,7 +19,7 @@ func TestACalendarBelievesAJumpOnlyAfterADay(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	synctest.Test(t, func(t *testing.T) {
 		machine := &wrong{}
-		calendar := clock.NewCalendar(machine)
+		calendar := clock.NewCalendar(machine, clock.Setting{})
 		for i, step := range []struct{ after, by, earliest, distance time.Duration }{
 			{time.Hour, time.Second, time.Second, time.Second},
 			{time.Hour, 0, 0, 0},
@@ -38,4 +38,25 @@ func TestACalendarBelievesAJumpOnlyAfterADay(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWitnessThatDisagreesOnlyPutsStepsOffForADay(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, c := range []struct{ witness, jump, after, earliest time.Duration }{
+		{witness: -clock.Skew / 2},
+		{witness: -year, after: 23 * time.Hour, earliest: -year},
+		{witness: -year, after: 24 * time.Hour},
+		{witness: year},
+		{witness: year, jump: year},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &wrong{}
+			calendar := clock.NewCalendar(machine, clock.SettingOf(machine, time.Now().Add(c.witness)))
+			time.Sleep(c.after)
+			machine.by = c.jump
+			if earliest := time.Until(calendar.Earliest()); earliest != c.earliest {
+				t.Errorf("with %+v the earliest time is off by %v", c, earliest)
+			}
+		})
+	}
 }

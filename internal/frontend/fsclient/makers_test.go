@@ -8,7 +8,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func TestTheReadOnlyFileOfAnInterruptedMakerIsPublishedOnlyOnRequest(t *testing.T) {
@@ -87,7 +86,6 @@ func TestAWrongCalendarPublishesNoFileOfASilentMaker(t *testing.T) {
 }
 
 func TestAStartWithAWrongCalendarPublishesNoFileOfASilentMaker(t *testing.T) {
-	knownbug.Open(t, "G36", "the file is immutable")
 	withPair(t, func(ctx context.Context, p pair) {
 		if publishBesideASilentMaker(ctx, p, func(ident.Ino) {
 			p.cluster.Kill("nodes")

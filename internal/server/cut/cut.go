@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -50,12 +51,13 @@ type Member interface {
 
 // Options connects a Cutter to the rest of its node.
 type Options struct {
-	Member Member
-	Server *wire.Server
-	Peers  *wire.Client
-	Now    func() time.Time
-	Random *rand.Rand
-	Log    *slog.Logger
+	Member   Member
+	Server   *wire.Server
+	Peers    *wire.Client
+	Now      func() time.Time
+	Calendar *clock.Calendar
+	Random   *rand.Rand
+	Log      *slog.Logger
 }
 
 // Cutter takes the snapshots that its node is asked for, one at a time.

@@ -3,6 +3,7 @@ package cut
 import (
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -29,8 +30,12 @@ func (r rhythm) watch(schedule []config.Series) {
 }
 
 // allows reports whether the calendar has kept time since the latest snapshot, or a whole period has passed in any case.
-func (r rhythm) allows(series config.Series, now time.Time) bool {
+// A node that has seen no snapshot come cannot tell, so the series must be due whatever the time may be.
+func (r rhythm) allows(series config.Series, now time.Time, calendar *clock.Calendar) bool {
 	seen := r[series.Every].seen
+	if seen.IsZero() {
+		return calendar.Surely(series.IsDue)
+	}
 	passed := time.Since(seen)
-	return seen.IsZero() || passed >= series.Every || now.Sub(time.Unix(0, series.Last).Add(passed)).Abs() < series.Slack()
+	return passed >= series.Every || now.Sub(time.Unix(0, series.Last).Add(passed)).Abs() < series.Slack()
 }

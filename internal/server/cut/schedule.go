@@ -37,7 +37,7 @@ func (c *Cutter) Run(ctx context.Context) {
 			// A failure is tried again at the next look.
 			_ = c.o.Member.Edit(ctx, func(draft *config.Config) (bool, error) { return draft.Snapshots.GiveUp(number), nil })
 		}
-		if due := dueAt(&cfg.Snapshots, pace, c.o.Now()); due.KeptFor != nil {
+		if due := dueAt(&cfg.Snapshots, pace, c.o.Now(), c.o.Calendar); due.KeptFor != nil {
 			if err := c.take(ctx, due); err != nil && ctx.Err() == nil {
 				c.o.Log.Warn("a scheduled snapshot is late", "name", due.Name, "error", err)
 				pause = restAfterFailure
@@ -47,10 +47,10 @@ func (c *Cutter) Run(ctx context.Context) {
 }
 
 // dueAt returns one snapshot for all the series that are due.
-func dueAt(all *config.Snapshots, pace rhythm, now time.Time) config.Snapshot {
+func dueAt(all *config.Snapshots, pace rhythm, now time.Time, calendar *clock.Calendar) config.Snapshot {
 	due := config.Snapshot{Name: nameAt(all, now)}
 	for _, series := range all.Schedule {
-		if series.IsDue(now) && pace.allows(series, now) {
+		if series.IsDue(now) && pace.allows(series, now, calendar) {
 			due.KeptFor = append(due.KeptFor, series.Every)
 		}
 	}

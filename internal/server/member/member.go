@@ -79,17 +79,17 @@ type Options struct {
 	Server     *wire.Server
 	Peers      *wire.Client
 	Clock      clock.Clock
+	Calendar   *clock.Calendar
 	Random     *rand.Rand
 	Log        *slog.Logger
 }
 
 // Member is one boot of one node.
 type Member struct {
-	calendar *clock.Calendar
-	o        Options
-	ctx      context.Context // ends at Close
-	cancel   context.CancelFunc
-	loops    sync.WaitGroup
+	o      Options
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+	loops  sync.WaitGroup
 
 	finished chan struct{} // closed once outcome is set
 	finish   func(outcome error)
@@ -132,7 +132,6 @@ type arrival struct {
 // New registers the member's handlers. Call Join once the server is serving.
 func New(o Options) *Member {
 	m := &Member{
-		calendar:  clock.NewCalendar(o.Clock),
 		o:         o,
 		finished:  make(chan struct{}),
 		behind:    make(chan string, 1),

@@ -221,7 +221,7 @@ func (r *rig) launch(host, name string, zone ident.Zone, volume ident.Volume) er
 	peers := wire.NewClient(wire.ClientOptions{Network: network, Credential: r.credential, Self: server, SelfAddr: addr, Kin: kin})
 	p.Member = member.New(member.Options{
 		Name: ident.NodeName(name), Zone: zone, Addr: addr, Volume: volume, Boot: boot, Store: store, Loaded: loaded,
-		Work: p.work, Server: server, Peers: peers, Clock: &r.clock, Random: random, Log: log,
+		Work: p.work, Server: server, Peers: peers, Clock: &r.clock, Calendar: clock.NewCalendar(&r.clock, clock.Setting{}), Random: random, Log: log,
 	})
 	var life sync.WaitGroup
 	life.Go(func() { _ = server.Serve(listener) })

@@ -379,7 +379,7 @@ func (m *Member) view() (stored config.Stored, view planner.View, planning bool)
 		return stored, view, false
 	}
 	view.Age, view.WithBucket = m.ages(), m.bucket.answeredFor(m.o.Clock.Now())
-	view.Lifeless, view.Now = m.watch.lifeless, m.calendar.Earliest()
+	view.Lifeless, view.Now = m.watch.lifeless, m.o.Calendar.Earliest()
 	for _, n := range m.stored.Nodes {
 		p := m.peer(n.Boot)
 		if report := p.last.Report; p.alive() {

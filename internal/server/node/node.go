@@ -103,12 +103,13 @@ type Options struct {
 
 // Node is a running server.
 type Node struct {
-	addr   string
-	member *member.Member
-	parts  parts
-	log    *slog.Logger
-	notice time.Duration
-	quits  atomic.Int32 // calls of Quit that are under way
+	addr     string
+	member   *member.Member
+	parts    parts
+	calendar *clock.Calendar
+	log      *slog.Logger
+	notice   time.Duration
+	quits    atomic.Int32 // calls of Quit that are under way
 
 	closers []func() // run last first
 	closing sync.Once
@@ -185,9 +186,11 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	store := config.NewStore(o.Bucket, o.Random)
 	old := oldNodes{&o, n.addr, store}
 	var loaded config.Stored
+	var storeTime clock.Setting
+	dated := bucket.WithDates(ctx, func(date time.Time) { storeTime = clock.SettingOf(o.Clock, date) })
 	used, older, err := volume.Peek(o.Journal)
 	if err == nil && (!used || older) {
-		if loaded, err = load(ctx, store, o, used); err == nil {
+		if loaded, err = load(dated, store, o, used); err == nil {
 			err = old.refuseAnswering(ctx, loaded.Config)
 		}
 	}
@@ -199,7 +202,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	}
 	if loaded.Config == nil {
 		// If the bucket answers, whoever waits for Listening hears of a refusal first.
-		glance, cancel := context.WithTimeout(ctx, glanceTimeout)
+		glance, cancel := context.WithTimeout(dated, glanceTimeout)
 		loaded, err = load(glance, store, o, false)
 		if cancel(); err == nil {
 			err = old.refuseAnswering(ctx, loaded.Config)
@@ -217,7 +220,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		o.Listening(n.addr)
 	}
 	if loaded.Config == nil {
-		if loaded, err = load(ctx, store, o, true); err != nil {
+		if loaded, err = load(dated, store, o, true); err != nil {
 			return err
 		}
 		if err := n.checkVolume(o, loaded.Config); err != nil {
@@ -225,6 +228,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		}
 	}
 
+	n.calendar = clock.NewCalendar(o.Clock, storeTime)
 	boot := ident.Mint[ident.Boot](o.Random)
 	peers, err := n.connectParts(o, boot)
 	if err != nil {
@@ -235,7 +239,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 		Name: o.Name, Zone: o.Zone, Addr: n.addr, Volume: n.parts.volume.ID(), Boot: boot, Spot: o.Spot, Passing: o.Passing,
 		Store: store, Loaded: loaded, Fenced: o.Fenced, Refuse: n.parts.refuse, MayRaise: old.refuseAny, Work: &n.parts,
 		CopyAccess: func(ctx context.Context, c *config.Config) error { return watermark.CopyAccess(ctx, o.Bucket, c) },
-		Server:     n.parts.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log,
+		Server:     n.parts.server, Peers: peers, Clock: o.Clock, Calendar: n.calendar, Random: o.Random, Log: o.Log,
 	})
 	n.onClose(n.member.Close)
 	n.startCutter(&o)
@@ -362,7 +366,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	p.host = shard.NewHost(shard.Options{
 		Self: boot, Journal: p.journal, Grantor: p.grantor, Tier: p.tier, Cache: p.cache, Router: p.router,
 		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes,
-		Server: p.server, Peers: peers, Clock: o.Clock, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
+		Server: p.server, Peers: peers, Clock: o.Clock, Calendar: n.calendar, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
 		RecordLife: p.life.Record, RunJob: runJob,
 		BucketFails: func() bool { return p.outage.bucketFails(o.Clock.Now(), p.tier) || n.member.WithoutBucket() },
 		ReadConfig: func(ctx context.Context) (*config.Config, error) {

@@ -42,17 +42,18 @@ var errSuperseded = errors.New("a later segment has been declared")
 
 // Options connects a Host to the rest of its node.
 type Options struct {
-	Self    ident.Boot
-	Journal *journal.Service
-	Grantor *lease.Grantor
-	Tier    *tier.Tier
-	Cache   *cache.Service
-	Router  *route.Router
-	Server  *wire.Server
-	Peers   *wire.Client
-	Clock   clock.Clock
-	Random  *rand.Rand
-	Log     *slog.Logger
+	Self     ident.Boot
+	Journal  *journal.Service
+	Grantor  *lease.Grantor
+	Tier     *tier.Tier
+	Cache    *cache.Service
+	Router   *route.Router
+	Server   *wire.Server
+	Peers    *wire.Client
+	Clock    clock.Clock
+	Calendar *clock.Calendar
+	Random   *rand.Rand
+	Log      *slog.Logger
 	// FlushAfter is how long written data may stay out of the bucket when nothing presses. Zero means two minutes.
 	FlushAfter time.Duration
 	// OverlayBytes and PackBytes lower the memory for metadata that awaits a checkpoint, and for packs under way. Zero does not.
@@ -70,7 +71,6 @@ type Options struct {
 // Host runs the owners of one node.
 type Host struct {
 	Options
-	calendar   *clock.Calendar
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -144,7 +144,6 @@ func (a *assignment) giveUp() bool {
 func NewHost(options Options) *Host {
 	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
 	h := &Host{Options: options, packMemory: &packBudget{Weighted: semaphore.NewWeighted(options.PackBytes)}, assignments: map[ident.Shard]*assignment{}}
-	h.calendar = clock.NewCalendar(h.Clock)
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	h.pace = newPace(h.Journal.TimeLeft)
 	h.Cache.YieldTo(h.drainNeedsLink)

@@ -93,6 +93,6 @@ func (u unclosedFiles) hasGone(maker ident.Client, file *fsop.Attr) bool {
 	case maker == 0, word.givenUp:
 		return true
 	}
-	idle := max(u.host.calendar.Earliest().Sub(time.Unix(0, int64(file.Mtime))), u.history.age(now, file.DataVersion)) // The time may be wrong.
+	idle := max(u.host.Calendar.Earliest().Sub(time.Unix(0, int64(file.Mtime))), u.history.age(now, file.DataVersion)) // The time may be wrong.
 	return unnamedFor(fsop.KeepOpenFor) && (!u.host.Grantor.Silent(maker) || idle >= fsop.KeepSilentFor)
 }

@@ -149,7 +149,7 @@ func (o foreman) resumeJobs() {
 	o.treeJobs.aged = o.treeJobs.aged.Add(passed)
 	o.spawnUnlessRunning(&o.treeJobs.starting, "resume clones and removals", func() error {
 		return o.commits.Update(o.ctx, func(t *namespace.Txn) error {
-			running, err := t.Jobs(o.host.calendar, passed)
+			running, err := t.Jobs(o.host.Calendar, passed)
 			for _, job := range running {
 				o.start(job.ID)
 			}

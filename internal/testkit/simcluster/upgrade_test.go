@@ -63,6 +63,21 @@ func TestAMomentOfAWrongCalendarFinalizesNothing(t *testing.T) {
 	})
 }
 
+func TestAStartWithAWrongCalendarFinalizesNothingEarly(t *testing.T) {
+	simulateAt(t, level.Previous, 3, func(w *world) {
+		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(time.Minute), nil))
+		w.Kill(simcluster.AllNodes)
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.Clock(string(name)).Jump(24 * time.Hour)
+		}
+		w.Start(simcluster.AllNodes)
+		time.Sleep(30 * time.Second)
+		w.expectLevel(level.Previous)
+		time.Sleep(time.Minute)
+		w.expectLevel(level.Current)
+	})
+}
+
 func TestFinalizingLater(t *testing.T) {
 	simulateAt(t, level.Previous, 3, func(w *world) {
 		w.check(w.Admin().FinalizeAt(w.ctx, time.Now().Add(5*time.Second), nil))

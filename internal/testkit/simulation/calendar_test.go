@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
@@ -52,8 +53,38 @@ func TestACalendarThatFlapsNeitherEndsNorEmptiesASeries(t *testing.T) {
 }
 
 func TestAStartWithAWrongCalendarExpiresNoSnapshot(t *testing.T) {
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 2}, func(w world) {
+		w.must(w.Admin().ScheduleSnapshots(w.ctx, time.Hour, 1, nil))
+		w.wantSnapshotsAt(30*time.Second, "[0000Z]")
+		w.Kill(simcluster.AllNodes)
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.Clock(string(name)).Jump(24 * time.Hour)
+		}
+		w.Start(simcluster.AllNodes)
+		w.wantSnapshotsAt(2*time.Minute, "[0000Z]")
+	})
+}
+
+func TestAStoreWhoseClockIsBehindOnlyPutsOneSnapshotOff(t *testing.T) {
+	t.Parallel()
+	for behind, want := range map[time.Duration]string{90 * time.Second: "[0000Z 0003Z 0004Z]", 24 * time.Hour: "[0000Z 0002Z 0004Z]"} {
+		inWorld(t, simcluster.Options{Seed: 1, Shards: 2}, func(w world) {
+			w.Bucket.SetOptions(bucket.MemoryOptions{ClockAhead: -behind})
+			w.must(w.Admin().ScheduleSnapshots(w.ctx, 2*time.Minute, 5, nil))
+			w.wantSnapshotsAt(10*time.Second, "[0000Z]")
+			w.Kill(simcluster.AllNodes)
+			w.Start(simcluster.AllNodes)
+			w.wantSnapshotsAt(115*time.Second, "[0000Z]")
+			w.wantSnapshotsAt(250*time.Second, want)
+		})
+	}
+}
+
+// No clock is left to say that the nodes have not been stopped for a day.
+func TestAStartWithAWrongCalendarThatTheStoreSharesExpiresNoSnapshot(t *testing.T) {
 	knownbug.Open(t, "G36", "the snapshots are [auto-2000-01-02")
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 2}, func(w world) {
+		w.Bucket.SetOptions(bucket.MemoryOptions{ClockAhead: 24 * time.Hour})
 		w.must(w.Admin().ScheduleSnapshots(w.ctx, time.Hour, 1, nil))
 		w.wantSnapshotsAt(30*time.Second, "[0000Z]")
 		w.Kill(simcluster.AllNodes)
