@@ -151,6 +151,40 @@ func playSeed(s studio, seed uint64) {
 		for range 3 {
 			p.repeatUnconfirmed()
 		}
+		p.coverSource()
+	}
+}
+
+// coverSource has runs of every kind add files from a twin of the source. A copy names an origin only while all its files came from
+// there, so the source itself may then delete none of those.
+func (p *play) coverSource() {
+	p.in(deleting)
+	p.sh("cd ..; mv old covered; cp -a covered old")
+	now := p.source.picture()
+	var added []string
+	for range 8 {
+		p.writes++
+		added = append(added, path.Join(path.Dir(p.pickPath(now, isFile)), fmt.Sprint("from the twin", p.writes)))
+		p.must(p.source.WriteFile(p.source.at(added[len(added)-1]), nil, 0o644))
+	}
+	for range p.random.IntN(4) {
+		p.must(p.source.RemoveAll(p.source.at(p.pickPath(now, isFile))))
+	}
+	for range 1 + p.random.IntN(2) {
+		options := pick(p.random, plain, deleting, p.listing(added...), p.listing(added[:4]...))
+		options.Shares = 1 + p.random.IntN(3)
+		for _, options.Share = range p.random.Perm(options.Shares) {
+			p.inUnconfirmed(options, "old", "/show")
+		}
+	}
+	before := p.target.picture()
+	p.sh("cd ..; mv old twin; mv covered old")
+	p.inUnconfirmed(deleting, "old", "/show")
+	after := p.target.picture()
+	for _, file := range added {
+		if _, had := before[file]; had && after[file] != before[file] {
+			p.Errorf("the covered source has taken %q, which came from its twin", file)
+		}
 	}
 }
 

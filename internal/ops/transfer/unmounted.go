@@ -134,11 +134,7 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 	case sameRoot && !j.lacksAllNames(ctx, f): // It is the volume, which another machine or a snapshot need not show as a mount.
 		return nil
 	case why == "" && had != strangerMark && (had != 0 || !j.isStranger(ctx, f)):
-		if f.made { // A mark goes with the folder's attributes, and so costs no change.
-			f.from.mark = folderPrint(originOf(f.from), plainMark)
-		} else if had == 0 && f.counts {
-			f.from.mark = plainMark
-		}
+		j.markPlainFolder(ctx, f)
 		return nil
 	case why == "" && !j.Delete:
 		j.markFolder(ctx, f, strangerMark)
@@ -161,6 +157,27 @@ func (j *Job) checkStillMounted(ctx context.Context, f *folder) error {
 		j.markFolder(ctx, f, plainMark)
 	}
 	return nil
+}
+
+// markPlainFolder has a first mark go with the folder's attributes, where it costs no change.
+func (j *Job) markPlainFolder(ctx context.Context, f *folder) {
+	switch {
+	case f.made:
+		f.from.mark = folderPrint(originOf(f.from), plainMark)
+		if !f.counts && !f.only.isWhole() { // Its own share gives it its attributes, and will see too little of it to adopt it.
+			j.markFolder(ctx, f, plainMark)
+		}
+	case f.to.folderMark() != 0 || !f.counts:
+	case !f.only.isWhole() && f.to.isUnfilled() && j.hasNoFiles(ctx, f.to): // The share that has made it may be about to mark it.
+		f.from.mark = folderPrint(originOf(f.from), plainMark)
+	default:
+		f.from.mark = plainMark
+	}
+}
+
+func (j *Job) hasNoFiles(ctx context.Context, dir *node) bool {
+	copies, err := j.target.list(ctx, new(*dir))
+	return err == nil && !slices.ContainsFunc(copies, func(n *node) bool { return !n.IsDir() && !partialName.MatchString(n.name) })
 }
 
 // checkNoVolume comes before a folder of the target is emptied, since a mount point may go with its mount.

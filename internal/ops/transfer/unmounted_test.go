@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 	"testing"
@@ -181,6 +182,90 @@ func TestRepeatsWithAListOrAPatternNeedNoConfirmation(t *testing.T) {
 		s.inUnconfirmed(plain, "old", "/show")
 		s.wantFailures(s.inUnconfirmed(transfer.Options{Delete: true, Exclude: []string{"*.tmp"}}, "old", "/show"), nil, []string{"cached"})
 	})
+}
+
+func TestFilesFromAnotherFolderEndACopysOrigin(t *testing.T) {
+	patterned := transfer.Options{Delete: true, Exclude: []string{"*.tmp"}}
+	for name, add := range map[string]func(s studio){
+		"a list":           func(s studio) { s.inUnconfirmed(s.listing("show/new"), "old", "/show") },
+		"a confirmed list": func(s studio) { s.in(s.listing("show/new")) },
+		"a whole run":      func(s studio) { s.sh("rm show/a"); s.inUnconfirmed(plain, "old", "/show") },
+		"a pattern":        func(s studio) { s.inUnconfirmed(transfer.Options{Exclude: []string{"a"}}, "old", "/show") },
+	} {
+		for _, narrow := range []bool{false, true} {
+			withStudio(t, withACLs, func(s studio) {
+				s.sh("mkdir show; touch show/a show/b show/c show/d")
+				s.in(plain)
+				if narrow {
+					s.sh("cd show; touch 1.tmp 2.tmp 3.tmp 4.tmp 5.tmp 6.tmp")
+					s.in(plain)
+					s.sh("mv show/*.tmp ..; touch show/e")
+					s.inUnconfirmed(patterned, "old", "/show")
+					s.sh("mv ../*.tmp show")
+				}
+				s.sh("mv show ../covered; cp -a ../covered show; touch show/new")
+				add(s)
+				s.stat("show/new")
+				s.sh("rm -r show; mv ../covered show")
+				if o := s.inUnconfirmed(patterned, "old", "/show"); o.failed["show"] == nil {
+					s.Errorf("after %s, with a narrow origin %v, the covered folder has made the changes %q", name, narrow, o.changed)
+				}
+			})
+		}
+	}
+}
+
+func TestFoldersThatSharesMakeFromAListNeedNoConfirmation(t *testing.T) {
+	for name, before := range map[string]func(s studio, folder string){
+		"nothing": func(studio, string) {},
+		"a share that has yet to mark them": func(s studio, folder string) {
+			s.must(s.worker.Mkdir("show/"+folder, 0o700), s.worker.Chmod("show/"+folder, fs.ModeSticky|0o700))
+		},
+	} {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("touch keep")
+			s.in(plain)
+			var paths []string
+			for d := range 8 {
+				shot := fmt.Sprint("shot", d)
+				s.sh("mkdir " + shot + "; cd " + shot + "; touch a b junk")
+				before(s, shot)
+				paths = append(paths, shot+"/a", shot+"/b", shot+"/junk")
+			}
+			options := s.listing(paths...)
+			for share := range 3 {
+				options.Share, options.Shares = share, 3
+				s.wantFailures(s.inUnconfirmed(options, "old", "/show"), nil, nil)
+			}
+			s.sh("rm */junk")
+			if o := s.inUnconfirmed(deleting, "old", "/show"); len(o.failed) > 0 {
+				s.Fatalf("after %s the failures are %v", name, o.failed)
+			}
+			s.wantSame()
+		})
+	}
+}
+
+func TestAFolderThatAShareMakesForALinkNeedsNoConfirmation(t *testing.T) {
+	for first := range 2 {
+		withStudio(t, withACLs, func(s studio) {
+			s.sh("touch keep")
+			s.in(plain)
+			var paths []string
+			for d := range 8 {
+				shot := fmt.Sprint("shot", d)
+				s.sh(fmt.Sprintf("mkdir %[1]s; touch %[1]s/a %[1]s/b %[1]s/junk; ln %[1]s/a %[1]s.a", shot))
+				paths = append(paths, shot+".a", shot+"/a", shot+"/b", shot+"/junk")
+			}
+			options := s.listing(paths...)
+			for _, share := range []int{first, 1 - first} {
+				options.Share, options.Shares = share, 2
+				s.wantFailures(s.inUnconfirmed(options, "old", "/show"), nil, nil)
+			}
+			s.sh("rm */junk")
+			s.wantFailures(s.inUnconfirmed(deleting, "old", "/show"), nil, nil)
+		})
+	}
 }
 
 func TestAMountPassesOnlyForTheFolderThatItShows(t *testing.T) {
@@ -376,4 +461,13 @@ func TestAnImportLooksIntoNoMountThatOnlyFstabLeadsTo(t *testing.T) {
 	if looked || path != "/proc/self/cwd/scratch" {
 		t.Errorf("the path has become %q", path)
 	}
+}
+
+func TestAUserAddsNoFileToAnothersCopyOfAnotherFolder(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("chmod 777 .; touch a b; mkdir -m 777 ../mine; touch ../mine/new")
+		s.in(plain)
+		s.user = artist
+		s.wantChanges(s.wantFailures(s.inUnconfirmed(plain, "mine", "/show"), nil, []string{"."}))
+	})
 }

@@ -14,6 +14,7 @@ import (
 // A mount that no import has seen leaves no trace, so only the operator can tell its absence from a removal. But a mount takes or
 // replaces a whole folder. So an import deletes by itself only the lesser part of the very folder that the copy was made from.
 // Strays that it copies would make any loss the lesser part, so a copy first gives up its origin if it is found to lose more.
+// A copy names an origin only while all the files that imports have put in it came from that folder, or an operator has vouched for it.
 
 const howToDeleteFolders = "as if a mount were missing, so nothing of that is deleted. If none is missing, add --delete-folders"
 
@@ -45,7 +46,10 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 	if confirmed || lost == 0 && !f.hidesCopies {
 		j.adoptOrigin(ctx, f)
 	}
-	if confirmed {
+	if err := j.disownOrigin(ctx, f, present); err != nil {
+		j.fail(ctx, f.to, fmt.Errorf("its copy was made from another folder, and cannot be marked as mixed, so nothing is copied into it. Import it as the copy's owner, or into a new folder: %w", err))
+		return nil, nil
+	} else if confirmed {
 		return present, absent
 	}
 	isOrigin, losesMost := j.isOrigin(f), lostFiles > keptFiles && f.only.isWhole()
@@ -67,9 +71,19 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 	return slices.DeleteFunc(present, isSpared), slices.DeleteFunc(absent, isSpared)
 }
 
+func addsFile(e *entry) bool { return !e.from.IsDir() && (e.old == nil || e.old.IsDir()) }
+
+// disownOrigin comes before a file is added from what may be another folder than the copy's origin, which could then delete it.
+// New folders need no such care, since spareFolder keeps them.
+func (j *Job) disownOrigin(ctx context.Context, f *folder, present []*entry) error {
+	if f.to.origin() == 0 || j.isOrigin(f) || !slices.ContainsFunc(present, addsFile) {
+		return nil
+	}
+	return j.setFolderPrint(ctx, f, folderPrint(0, f.to.folderMark()))
+}
+
 // reviewOrigin comes before any copy. No job adds a file to a copy that keeps its origin without having weighed the whole of that.
 func (j *Job) reviewOrigin(ctx context.Context, f *folder, present []*entry, losesMost bool) error {
-	addsFile := func(e *entry) bool { return !e.from.IsDir() && (e.old == nil || e.old.IsDir()) }
 	switch {
 	case j.DryRun || f.made || !f.mayBeOrigin():
 		return nil
