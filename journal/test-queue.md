@@ -64,6 +64,32 @@ So the tests of real seconds held at loads far above what CI gives them. In the 
 We first took that for a livelock, and ran over 500 of its subtests without finding one. It had simply lacked its line in `costs.txt`, so the queue took it for a short test.
 The same lack made a first short run on two cores take in every costly simulation, and we ended it after 15 minutes.
 
+## Filling the reservations
+
+By 0.5.0 `.ci/run` took 26 minutes. The listed tests used 17,900 processor-seconds, but reserved 33,500.
+
+| Option | Outcome |
+| --- | --- |
+| Lend running clusters to the mount's tests. | Not built. Tests take snapshots, slow users and revoke credentials on their cluster, so each would need a list of what it spoils. |
+| **Start each test's cluster on a bucket without latency,** and turn the latency on once it serves. | A start fell from 6.1 s to 1.9, in one run each. Tests with a cluster of their own had also been starting the shared one, only for its folder. |
+| **Run simulations in the reservations that go unused.** | Real tests wait only for each other, and simulations fill the machine up to the average use. |
+| Give simulations `SCHED_IDLE`, or a slice of 100 ms. | Not needed. Two processes exchanged messages beside four busy loops on their four cores, in two runs. At niceness 19 the p99 of the delay was 0.4 ms, and with no loops 0.4 to 0.5. `SCHED_IDLE` gave 0.2 and 1.9. The long slice gave 0.1, but would also hold up a simulation's own collector. |
+| `GOGC=400` for simulations. | It saved 4 and 9% of two tests' processor time, which is too near the noise. |
+| One thread for each simulation. | It saved a quarter of the same two tests' time, but goroutines would no longer overlap. That is a weaker check. |
+| Make the simulations cheaper. | Their profile is flat: heartbeats, probes and TLS, which the race detector makes seven to ten times dearer. |
+| **Generate code in parallel.** | 66 s became 3. |
+
+We had expected 18,500 processor-seconds, and so under 10 minutes of tests. That was wrong. The 2,000 unlisted tests add 2,500, and the same test is charged more when every core is busy, probably since two virtual cores share a real one.
+
+| Run of `.ci/run` | Load average | Time | Processor-seconds | Failures |
+| --- | --- | --- | --- | --- |
+| 9a319848, beside other work on half the cores | 100 to 200 | 33 minutes | 27,400 | One of 3,051, [in a checker](bugs/C31-a-short-soak-drops-its-first-samples.md) |
+| 2298894d, beside other work on a third | 60 to 260 | 23 minutes | 26,600 | One of 3,126, [in virtual time](bugs/V22-zone-copies-push-out-a-hot-set.md) |
+
+`-record` has a flaw now. A simulation that gives way takes longer, so it seems to use fewer processors than it can, and gets a smaller share next time. For the tests of over 30 processor-seconds, `costs.txt` keeps the earlier ratio where that was higher.
+
 ## What is left
 
-The mount's tests still have over a hundred sleeps. Those that stage a race should wait for an event.
+The machine is now full, so only less work can shorten a run. The dearest simulations wait out long outages under the race detector.
+
+The mount's tests still have over a hundred sleeps. Those that stage a race should wait for an event. Most wait for a state inside the mount, so each needs a gate of its own.

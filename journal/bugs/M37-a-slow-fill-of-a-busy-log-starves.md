@@ -17,3 +17,5 @@ By reasoning, a fault can still starve while every read of a single page takes o
 
 The costly test of [A22](A22-appends-stall-beside-sendfile.md) failed in one of three runs after this fix, with a call of 10.2 s, just as a full run of the tests began on the same cores. The cause was not found.
 Its load then ran five times with the fix and five times without, side by side. The slowest call took 3.2 s in both, and no grace was lengthened.
+
+A tester, a model, later saw faults in a mapped log take up to 13.7 s with no slow link, at a load of 90 to 195 on 32 cores. The bytes were right. With no fault or resize, the longest took 10.2 s, against 8.6 on 0.5.0, and on one overloaded core 84 s against 85. That looks like the same starvation, but the cause was not proved.
