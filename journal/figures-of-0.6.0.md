@@ -1,9 +1,9 @@
 # Figures of release 0.6.0
 
-These are all the runs of two batches, made shortly before the release. Each batch had a quiet virtual machine of 32 cores (AMD EPYC), with 128 GiB, Linux 6.18 and 79 GB free on ext4.
+These are all the runs of three batches, made shortly before the release. Each batch had a quiet virtual machine of 32 cores (AMD EPYC), with 128 GiB, Linux 6.18 and 79 GB free on ext4.
 Each run had a new, flat local cluster. "Host" is how many processor-seconds the machine waited for its host, which was far from quiet in some runs. Release 0.5.0 is 8371325a. No run failed a gate.
 
-**These runs show no gain over 0.5.0 on the loads, and suggest a loss.** The geometric mean of the four loads is 0.85 times that of 0.5.0. The cause was not traced.
+**These runs show no gain over 0.5.0 on the loads.** The geometric mean of the four is 0.85 times that of 0.5.0. [A third batch](#three-rows-again-on-482a6554) repeated the three rows that looked worst, and found no loss in them. The other loads were not repeated.
 
 ## Render night, on 7107e46d
 
@@ -79,3 +79,18 @@ A cell gives the rounds in order. The ratio is of the medians, and above 1 it me
 
 In both of the first two rounds, 0.6.0 was slower than 0.5.0 at `job-starts` (0.62 and 0.85), `republished-tiles` (0.84 and 0.85), `crowded-folder` (0.94 and 0.85), `frames-sync`, `frames-fsync`, `large-write`, `first-read` and `rm-r`.
 It was faster in both at `write` (1.07 and 1.30), `create` and `mkdir`. Two rounds of a few seconds settle none of this: MooseFS's own `job-starts` fell by 28% between them. A longer run of the loads, in changing order, should come first.
+
+## Three rows again, on 482a6554
+
+    shoal bench all --sync --keep --rows job-starts,large-write,first-read --duration 7s --mount ...
+
+We suspected the look at a caller's kernel stack, which a `stat` below a changing folder now costs. So a third program left that out. Four rounds each ran 0.5.0 and then the two others in random order, on new clusters, with host waits of 8 to 76.
+All three were named by `--mount`.
+
+| workload | figure | 0.6.0 | without the look | 0.5.0 | 0.6.0 against 0.5.0 |
+| --- | --- | --- | --- | --- | --- |
+| `job-starts` | tasks/s | 11.0; 10.1; 11.7; 12.4 | 11.7; 9.46; 11.9; 11.6 | 12.8; 10.8; 11.6; 10.8 | 1.01 |
+| `large-write` | MiB/s | 152; 152; 146; 114 | 168; 141; 139; 103 | 112; 115; 111; 121 | 1.31 |
+| `first-read` | MiB/s | 467; 482; 565; 646 | 594; 564; 374; 708 | 338; 344; 320; 317 | 1.59 |
+
+The guess was wrong: the look costs nothing that shows. The two streams now lean the other way, by more than they had seemed to lose. Each is only eight files, so batches as short as these cannot settle a difference of a third.
