@@ -94,3 +94,15 @@ All three were named by `--mount`.
 | `first-read` | MiB/s | 467; 482; 565; 646 | 594; 564; 374; 708 | 338; 344; 320; 317 | 1.59 |
 
 The guess was wrong: the look costs nothing that shows. The two streams now lean the other way, by more than they had seemed to lose. Each is only eight files, so batches as short as these cannot settle a difference of a third.
+
+## Render night again, on 482a6554
+
+These ran one after another, once each, with the default sizes, on an otherwise idle virtual machine of 32 cores (Intel Xeon, 2.8 GHz). Every gate held.
+
+| run | steady p99 | growing | node down | shrinking | longest call | tasks per CPU-second | kept up |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0, `--kill` | 5.42 s | 2.03 | 1.75 | 1.16 | 3.02 s | 0.88 | yes |
+| 0.6.0 | 3.64 s | 1.71 | | 10.36 | 1.71 s | 0.71 | no, 13.2 a second |
+| 0.5.0 | 21.3 s | 0.92 | | 0.93 | 0.57 s | 0.87 | no, 16.7 a second after a backlog |
+
+Neither release keeps up reliably at the default rate, so these ratios measure backlogs. Our backlog began in the shrink. Whether a drain's feeding of the caches has a part in that was not traced.
