@@ -84,6 +84,9 @@ func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count i
 	if found {
 		s.tiles.note(first, count, true)
 		s.hits.Add(1)
+		if stage == referred && isTile(first, count) {
+			s.local.noteLent(wanted.Name)
+		}
 		return blocks, buffer, nil
 	}
 	defer calltrace.From(ctx).Mark(calltrace.Fetch)

@@ -12,6 +12,8 @@ import (
 
 const (
 	mostChances = 3
+	// lentChances outlast those of any chunk that only this zone reads, which may well be a copy.
+	lentChances = 2 * mostChances
 
 	memoryEntryOverhead = 320
 	bytesPerGhost       = 8 << 10
@@ -77,6 +79,16 @@ func (m *memory) get(name chunk.Name, first, count int) (whole chunk.Summed, fou
 		}
 	}
 	return e.whole, true, reused
+}
+
+// noteLent puts a chunk that another zone relies on ahead of the rest. It reports whether that raised its standing.
+func (m *memory) noteLent(name chunk.Name) (raised bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.entries[name]; e != nil {
+		raised, e.chances = e.chances < lentChances, lentChances
+	}
+	return raised
 }
 
 // peek returns a chunk without counting that as a use.

@@ -161,3 +161,18 @@ func TestNodesThatVanishTogetherCostFewWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestAChunkThatAnotherZoneBorrowsOutlastsCopies(t *testing.T) {
+	const size, fit = 4 * chunk.BlockSize, 8
+	l := openLocal(t, LocalOptions{MemoryBytes: (2*fit + 1) * size / 2})
+	for n := range 10 * fit {
+		l.put(testName(n), testChunk(n, size))
+		for range 2 * mostChances {
+			l.get(testName(n), 1, 1)
+		}
+		l.noteLent(testName(0))
+	}
+	if !l.has(testName(0)) || l.has(testName(1)) {
+		t.Errorf("the lent chunk is kept: %t, and the next oldest: %t", l.has(testName(0)), l.has(testName(1)))
+	}
+}
