@@ -181,5 +181,5 @@ type access struct {
 }
 
 func accessTo(cluster *devcluster.Cluster) access {
-	return access{mounts: cluster.Mounts(), addrs: cluster.Addrs(), credential: cluster.CredentialFile(creds.Client)}
+	return access{mounts: append(cluster.Mounts(), cluster.OfficeMounts()...), addrs: cluster.Addrs(), credential: cluster.CredentialFile(creds.Client)}
 }

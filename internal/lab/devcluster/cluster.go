@@ -5,6 +5,7 @@
 //	bucket, creds    the file system
 //	nodes/n0, …      a node's journal and cache. The node belongs to the cluster for as long as its folder exists
 //	mnt/0, …         mount points
+//	office/0, …      those of the office
 //	logs             the output of each process
 //	run              the options, a copy of the program, and each process's tether
 package devcluster
@@ -122,7 +123,7 @@ func (c *Cluster) load() (*state, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s := &state{Options: Options{Hardware: &Hardware{}}}
+	s := &state{Options: Options{Hardware: &Hardware{}, Office: Defaults().Office}}
 	if err := json.Unmarshal(text, s); err != nil || s.Options.Store == nil {
 		return nil, errors.Join(fmt.Errorf("%s is damaged: delete it, and give `shoal dev up` its options again", c.statePath()), err)
 	}

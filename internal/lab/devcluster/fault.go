@@ -36,7 +36,7 @@ const (
 // SpotNodes is the target that stands for all spot nodes.
 const SpotNodes = "spot"
 
-// Fault applies the action to the target: n3, zone-b, nodes, spot, mount-1 or bucket.
+// Fault applies the action to the target: n3, zone-b, nodes, spot, mount-1, office-0 or bucket.
 func (c *Cluster) Fault(ctx context.Context, action Action, target string) error {
 	if c.Program != "" && (action == Start || action == Restart) {
 		if err := c.whileUp(ctx, func(*state) error { return c.installProgram(c.Program) }); err != nil {
@@ -51,7 +51,7 @@ func (c *Cluster) Fault(ctx context.Context, action Action, target string) error
 	case Start:
 		return c.start(ctx, target)
 	case Restart:
-		if p, _ := c.named(target); p.kind == mountKind {
+		if p, _ := c.named(target); p.isMount() {
 			return c.replaceServer(ctx, target, func(p process) error { return p.signal(unix.SIGUSR1) })
 		}
 		return c.roll(ctx, target)
@@ -98,7 +98,7 @@ func (c *Cluster) slow(ctx context.Context, target string, slowness volume.Slown
 func (c *Cluster) resolve(s *state, target string) ([]process, error) {
 	nodes := firstOf(s.Options.Nodes, c.node)
 	nodes = append(nodes, slices.DeleteFunc(c.nodes(), func(p process) bool { return p.number < s.Options.Nodes })...)
-	all := slices.Concat(nodes, firstOf(s.Options.Mounts, c.mount), []process{c.store()})
+	all := slices.Concat(nodes, c.wantedMounts(s.Options), []process{c.store()})
 	chosen := slices.DeleteFunc(all, func(p process) bool {
 		if target == SpotNodes {
 			return !s.isSpot(p)
@@ -109,6 +109,9 @@ func (c *Cluster) resolve(s *state, target string) ([]process, error) {
 		targets := []string{fmt.Sprint("n0 to ", nodes[len(nodes)-1]), "zone-a to zone-c", "nodes"}
 		if s.Options.Mounts > 0 {
 			targets = append(targets, fmt.Sprint("mount-0 to ", c.mount(s.Options.Mounts-1)))
+		}
+		if s.Options.Office.Mounts > 0 {
+			targets = append(targets, fmt.Sprint("office-0 to ", c.officeMount(s.Options.Office.Mounts-1)))
 		}
 		return nil, fmt.Errorf("the cluster has no %q: name %s or bucket", target, strings.Join(targets, ", "))
 	}
@@ -127,7 +130,7 @@ func (c *Cluster) affect(ctx context.Context, target string, act func(process) e
 
 // pause returns once the process has stopped. Of a mount it stops only the serving process.
 func (p process) pause() error {
-	if p.kind == mountKind {
+	if p.isMount() {
 		return p.withServer(func(pid, _ int) error { return Freeze(pid) })
 	}
 	return p.withPidfd(func(t *tether.Tether, _ int) error {

@@ -69,6 +69,7 @@ func (p process) start(ctx context.Context, s *state) error {
 	return p.withTether(func(t *tether.Tether) error {
 		t.Reset()
 		t.SetLink(s.Options.Hardware.link(p))
+		t.SetOffice(s.Options.Office.of(p))
 		exited := p.cluster.spawn(launch)
 		return poll(context.WithoutCancel(ctx), func() (bool, error) {
 			select {
@@ -108,13 +109,13 @@ func (p process) prepare(s *state) ([]string, error) {
 			args = append(args, "--spot")
 		}
 		return args, volume.SetSlowness(p.journal(), o.Hardware.disk())
-	case mountKind:
+	case mountKind, officeKind:
 		if err := p.unmount(); err != nil {
 			return nil, err
 		}
-		args := []string{
-			"mount", p.mountPoint(), "--dir", c.dir, "--zone", string(p.zone()), "--cache-memory", size(o.CacheMemory),
-			"--timeout", "0",
+		args := []string{"mount", p.mountPoint(), "--dir", c.dir, "--cache-memory", size(o.CacheMemory), "--timeout", "0"}
+		if p.kind == mountKind {
+			args = append(args, "--zone", string(p.zone()))
 		}
 		if o.MountCacheDisk > 0 {
 			args = append(args, "--cache", c.path("caches", p.String()), "--cache-disk", size(o.MountCacheDisk))

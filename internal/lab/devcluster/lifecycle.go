@@ -59,7 +59,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		err = c.converge(ctx, options.Nodes)
 	}
 	if err == nil {
-		err = c.arrangeMounts(ctx, options.Mounts)
+		err = c.arrangeMounts(ctx, c.wantedMounts(options))
 	}
 	if err != nil {
 		if wasIdle {
@@ -130,11 +130,10 @@ func (c *Cluster) launch(ctx context.Context, s *state) error {
 	})
 }
 
-func (c *Cluster) arrangeMounts(ctx context.Context, count int) error {
+func (c *Cluster) arrangeMounts(ctx context.Context, wanted []process) error {
 	c.report("mounting")
-	wanted := firstOf(count, c.mount)
 	err := c.whileUp(ctx, func(s *state) error {
-		surplus := slices.DeleteFunc(ofKind(mountKind, c.everStarted()), func(p process) bool { return p.number < count })
+		surplus := slices.DeleteFunc(c.everMounted(), func(p process) bool { return slices.Contains(wanted, p) })
 		return errors.Join(each(surplus, process.stopMount), each(wanted, func(p process) error { return p.start(ctx, s) }))
 	})
 	if err != nil {
@@ -186,7 +185,7 @@ func (c *Cluster) stopCleanly(ctx context.Context, s *state) error {
 		return err
 	}
 	c.report("unmounting")
-	if err := each(ofKind(mountKind, c.everStarted()), process.stopMount); err != nil {
+	if err := each(c.everMounted(), process.stopMount); err != nil {
 		return err
 	}
 	if len(current.Nodes) == 0 {
@@ -243,7 +242,7 @@ func (c *Cluster) Abort() error {
 }
 
 func (c *Cluster) killAll() error {
-	return errors.Join(each(c.everStarted(), process.kill), each(ofKind(mountKind, c.everStarted()), process.unmount))
+	return errors.Join(each(c.everStarted(), process.kill), each(c.everMounted(), process.unmount))
 }
 
 // WaitDown returns once Down or Abort has finished, in whichever process.

@@ -78,7 +78,7 @@ func (c *Cluster) replaceServer(ctx context.Context, target string, act func(pro
 		chosen process
 		before glimpse
 	)
-	if p, _ := c.named(target); p.kind != mountKind {
+	if p, _ := c.named(target); !p.isMount() {
 		return fmt.Errorf("only a mount has a serving process to crash, not %s: use kill", target)
 	}
 	err := c.affect(ctx, target, func(p process) (err error) {

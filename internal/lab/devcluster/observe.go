@@ -20,11 +20,16 @@ const controlTimeout = 3 * time.Second
 
 // Mounts returns the mount points.
 func (c *Cluster) Mounts() []string {
-	var points []string
-	if s, err := c.load(); err == nil {
-		for _, p := range firstOf(s.Options.Mounts, c.mount) {
-			points = append(points, p.mountPoint())
-		}
+	s, err := c.load()
+	if err != nil {
+		return nil
+	}
+	return mountPoints(firstOf(s.Options.Mounts, c.mount))
+}
+
+func mountPoints(mounts []process) (points []string) {
+	for _, p := range mounts {
+		points = append(points, p.mountPoint())
 	}
 	return points
 }
@@ -108,7 +113,8 @@ func (c *Cluster) Status(ctx context.Context) (*Status, error) {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	status.Bucket = admin.BucketCounts{Puts: counters.Puts, Gets: counters.Gets, Throttled: counters.Throttled}
-	return status, nil
+	status.Office, err = c.officeStatus()
+	return status, err
 }
 
 // CPUTime is the processor time that the cluster's processes have used, exited ones included.
@@ -127,7 +133,7 @@ func (c *Cluster) CPUTime() (CPUTime, error) {
 		}
 		used[p.kind] += g.cpuTime
 	}
-	return CPUTime{Nodes: used[nodeKind], Mounts: used[mountKind], Store: used[storeKind]}, nil
+	return CPUTime{Nodes: used[nodeKind], Mounts: used[mountKind] + used[officeKind] + used[siteCacheKind], Store: used[storeKind]}, nil
 }
 
 // Profile returns a profile of one process (n3, mount-1 or bucket) for `go tool pprof`. The profile "cpu" takes the

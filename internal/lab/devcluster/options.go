@@ -35,6 +35,7 @@ type Options struct {
 	CacheMemory int64            `json:"cache_memory"` // also of each mount
 	CacheDisk   int64            `json:"cache_disk"`
 	Hardware    *Hardware        `json:"hardware"`
+	Office      *Office          `json:"office"`
 
 	// MountCacheDisk, if set, gives each mount a disk cache of so many bytes.
 	MountCacheDisk int64 `json:"mount_cache_disk,omitempty"`
@@ -81,6 +82,7 @@ func Defaults() Options {
 	return Options{
 		Nodes: 6, Mounts: 2, Store: new(fakes3.DefaultSettings()),
 		JournalSize: 2 << 30, CacheMemory: 256 << 20, CacheDisk: 256 << 20, Hardware: &Hardware{},
+		Office: &Office{RoundTrip: 70 * time.Millisecond, LinkSpeed: 100e6},
 	}
 }
 
@@ -102,6 +104,7 @@ func (o Options) completedBy(before Options) Options {
 	o.CacheDisk = cmp.Or(o.CacheDisk, before.CacheDisk)
 	o.MountCacheDisk = cmp.Or(o.MountCacheDisk, before.MountCacheDisk)
 	o.Hardware = cmp.Or(o.Hardware, before.Hardware)
+	o.Office = cmp.Or(o.Office, before.Office)
 	return o
 }
 
@@ -111,7 +114,9 @@ func (o Options) validate() error {
 		return errors.New("a local cluster needs a folder")
 	case o.Mounts < 0 || o.Mounts > maxMounts:
 		return fmt.Errorf("a local cluster has 0 to %d mounts, not %d", maxMounts, o.Mounts)
-	case o.Hardware.ZoneRoundTrip < 0 || o.Hardware.LocalRoundTrip < 0:
+	case o.Office.Mounts < 0 || o.Office.Mounts > maxMounts:
+		return fmt.Errorf("an office has 0 to %d mounts, not %d", maxMounts, o.Office.Mounts)
+	case o.Hardware.ZoneRoundTrip < 0 || o.Hardware.LocalRoundTrip < 0 || o.Office.RoundTrip < 0:
 		return errors.New("a round trip cannot be negative")
 	case o.JournalSize < volume.MinLimit:
 		return fmt.Errorf("a journal needs at least %dMiB", volume.MinLimit>>20)

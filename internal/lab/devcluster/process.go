@@ -25,6 +25,9 @@ const (
 	storeKind kind = "bucket"
 	nodeKind  kind = "n"
 	mountKind kind = "mount-"
+	// These are at the far end of the long link.
+	officeKind    kind = "office-"
+	siteCacheKind kind = "site-cache"
 )
 
 const (
@@ -43,11 +46,14 @@ func (c *Cluster) store() process           { return process{c, storeKind, 0} }
 func (c *Cluster) node(number int) process  { return process{c, nodeKind, number} }
 func (c *Cluster) mount(number int) process { return process{c, mountKind, number} }
 
+func (c *Cluster) officeMount(number int) process { return process{c, officeKind, number} }
+func (c *Cluster) siteCache() process             { return process{c, siteCacheKind, 0} }
+
 // named is the inverse of process.String.
 func (c *Cluster) named(name string) (process, bool) {
 	digits := strings.TrimLeftFunc(name, func(r rune) bool { return r < '0' || r > '9' })
 	number, _ := strconv.Atoi(digits) // the comparisons below catch what is no number
-	for _, p := range []process{c.store(), c.node(number), c.mount(number)} {
+	for _, p := range []process{c.store(), c.node(number), c.mount(number), c.officeMount(number), c.siteCache()} {
 		if p.String() == name {
 			return p, true
 		}
@@ -56,7 +62,7 @@ func (c *Cluster) named(name string) (process, bool) {
 }
 
 func (p process) String() string {
-	if p.kind == storeKind {
+	if p.kind == storeKind || p.kind == siteCacheKind {
 		return string(p.kind)
 	}
 	return string(p.kind) + strconv.Itoa(p.number)
@@ -67,9 +73,16 @@ func (p process) zone() ident.Zone         { return zones[p.number%len(zones)] }
 func (p process) folder() string           { return p.cluster.path("nodes", p.String()) }
 func (p process) journal() string          { return filepath.Join(p.folder(), "journal") }
 func (p process) cache() string            { return filepath.Join(p.folder(), "cache") }
-func (p process) mountPoint() string       { return p.cluster.path("mnt", strconv.Itoa(p.number)) }
+func (p process) isMount() bool            { return p.kind == mountKind || p.kind == officeKind }
 func (p process) logPath() string          { return p.cluster.path("logs", p.String()+".log") }
 func (p process) tetherPath() string       { return p.cluster.path("run", p.String()+tetherSuffix) }
+
+func (p process) mountPoint() string {
+	if p.kind == officeKind {
+		return p.cluster.path("office", strconv.Itoa(p.number))
+	}
+	return p.cluster.path("mnt", strconv.Itoa(p.number))
+}
 
 // listed returns, by number, the processes that have a file with the suffix in the cluster's folder of that name.
 func (c *Cluster) listed(folder, suffix string) []process {
@@ -91,6 +104,16 @@ func (c *Cluster) nodes() []process { return ofKind(nodeKind, c.listed("nodes", 
 
 // everStarted includes the processes that have left.
 func (c *Cluster) everStarted() []process { return c.listed("run", tetherSuffix) }
+
+// everMounted is everStarted for mounts, the office's included.
+func (c *Cluster) everMounted() []process {
+	return slices.DeleteFunc(c.everStarted(), func(p process) bool { return !p.isMount() })
+}
+
+// wantedMounts includes the office's.
+func (c *Cluster) wantedMounts(o Options) []process {
+	return slices.Concat(firstOf(o.Mounts, c.mount), firstOf(o.Office.Mounts, c.officeMount))
+}
 
 func ofKind(k kind, processes []process) []process {
 	return slices.DeleteFunc(processes, func(p process) bool { return p.kind != k })
@@ -193,7 +216,7 @@ func (p process) signal(signal unix.Signal) error {
 
 // kill returns once the process has let go of its files and ports.
 func (p process) kill() error {
-	if p.kind == mountKind {
+	if p.isMount() {
 		return p.killMount()
 	}
 	return p.killAttached()

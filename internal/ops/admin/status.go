@@ -11,6 +11,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
+// OfficeStatus describes the office of a local cluster.
+type OfficeStatus struct {
+	BytesIn   int64  `json:"bytes_in"`   // that the long link has brought to it
+	SiteCache string `json:"site_cache"` // the address
+}
+
 // Status is the cluster at one moment, as its nodes tell it.
 type Status struct {
 	Cluster string      `json:"cluster"`
@@ -65,6 +71,8 @@ type Status struct {
 	Claimed map[ident.NodeName]string `json:"claimed,omitempty"`
 	Nodes   []NodeStatus              `json:"nodes"`
 	Bucket  BucketCounts              `json:"bucket"`
+	// Office is set only for a local cluster that has one.
+	Office *OfficeStatus `json:"office,omitempty"`
 	// Reads and HandoffPauses also count since the format.
 	Reads         ReadCounts    `json:"reads"`
 	HandoffPauses HandoffPauses `json:"handoff_pauses"`

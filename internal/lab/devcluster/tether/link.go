@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,10 +54,9 @@ func (l Link) delayFrom(caller net.Addr) time.Duration {
 	return l.Between / 2
 }
 
-// direction is one way of a process's link.
+// direction is one way of a link.
 type direction struct {
-	mu     sync.Mutex
-	freeAt time.Time
+	freeAt atomic.Int64 // in Unix nanoseconds, so that processes can share it
 }
 
 // book returns when so many bytes will have crossed.
@@ -66,13 +65,22 @@ func (d *direction) book(bytes int, perSecond int64) time.Time {
 	if perSecond == 0 {
 		return now
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.freeAt.Before(now) {
-		d.freeAt = now
+	for {
+		freeAt := d.freeAt.Load()
+		crossed := max(freeAt, now.UnixNano()) + int64(bytes)*int64(time.Second)/perSecond
+		if d.freeAt.CompareAndSwap(freeAt, crossed) {
+			return now.Add(time.Duration(crossed - now.UnixNano()))
+		}
 	}
-	d.freeAt = d.freeAt.Add(time.Duration(bytes) * time.Second / time.Duration(perSecond))
-	return d.freeAt
+}
+
+// way is what one connection's bytes meet in one direction.
+type way struct {
+	*direction
+	speed    int64
+	delay    time.Duration
+	segments int           // in flight at most
+	carried  *atomic.Int64 // may be nil
 }
 
 // shape returns a connection whose bytes cross the process's link and a delay on their way to and from outer.
@@ -81,12 +89,16 @@ func (t *Tether) shape(outer net.Conn, delay time.Duration) (net.Conn, error) {
 	if delay == 0 && speed == 0 {
 		return outer, nil
 	}
+	return interpose(outer, way{&t.in, speed, delay, segmentsInFlight, nil}, way{&t.out, speed, delay, segmentsInFlight, nil})
+}
+
+func interpose(outer net.Conn, in, out way) (net.Conn, error) {
 	near, far, err := socketPair()
 	if err != nil {
 		return nil, errors.Join(err, outer.Close())
 	}
-	go relay(far, outer, &t.in, speed, delay)
-	go relay(outer, far, &t.out, speed, delay)
+	go relay(far, outer, in)
+	go relay(outer, far, out)
 	return shapedConn{near, outer}, nil
 }
 
@@ -115,12 +127,12 @@ func socketPair() (a, b *net.UnixConn, _ error) {
 }
 
 // relay copies until either end fails, and closes to once all that was read has been delivered.
-func relay(to, from net.Conn, way *direction, speed int64, delay time.Duration) {
+func relay(to, from net.Conn, way way) {
 	type segment struct {
 		data []byte
 		due  time.Time
 	}
-	inFlight := make(chan segment, segmentsInFlight)
+	inFlight := make(chan segment, way.segments)
 	go func() {
 		defer close(inFlight)
 		buffer := make([]byte, segmentBytes)
@@ -129,8 +141,11 @@ func relay(to, from net.Conn, way *direction, speed int64, delay time.Duration) 
 			if err != nil {
 				return
 			}
-			crossed := way.book(n, speed)
-			inFlight <- segment{append([]byte(nil), buffer[:n]...), crossed.Add(delay)}
+			if way.carried != nil {
+				way.carried.Add(int64(n))
+			}
+			crossed := way.book(n, way.speed)
+			inFlight <- segment{append([]byte(nil), buffer[:n]...), crossed.Add(way.delay)}
 			time.Sleep(time.Until(crossed) - linkQueue)
 		}
 	}()

@@ -73,7 +73,9 @@ func (t *Tether) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		}
 	}
 	inner, err := t.shared.link.Dial(ctx, addr)
-	if err == nil {
+	if err == nil && t.shared.office.Inside {
+		inner, err = t.leaveOffice(ctx, inner, addr)
+	} else if err == nil {
 		inner, err = t.shape(inner, 0) // the other end adds the delay
 	}
 	if err != nil {

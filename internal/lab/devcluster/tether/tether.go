@@ -46,6 +46,9 @@ type shared struct {
 	link Link // set by commands while no process runs
 
 	wrongMTU atomic.Bool // set by commands
+
+	office   Office   // set as link is
+	longLink longLink // only of the hub
 }
 
 // Tether is either end of the tie.
@@ -55,6 +58,7 @@ type Tether struct {
 	shared *shared
 
 	in, out direction
+	hub     func() (*Tether, error) // It stays open, since any close of a file ends the process's lock on that.
 
 	mu     sync.Mutex
 	healed chan struct{} // while anything waits for a cut to end; guarded by mu
@@ -67,6 +71,7 @@ func Open(path string) (*Tether, error) {
 		return nil, err
 	}
 	t := &Tether{file: file}
+	t.hub = sync.OnceValues(t.openHub)
 	if err = file.Truncate(int64(os.Getpagesize())); err == nil {
 		t.memory, err = unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
