@@ -235,6 +235,15 @@ func (s *Server) identify(c *serverConn, token, name string) *Error {
 // SlowCalls has the named clients' calls that the server was slow to answer.
 func (s *Server) SlowCalls() *calltrace.Log { return &s.slow }
 
+// Spent has the time that the named clients' calls have taken, by method.
+func (s *Server) Spent() map[string]*calltrace.Totals {
+	spent := map[string]*calltrace.Totals{}
+	for _, service := range *s.services.Load() {
+		spent[service.name] = &service.spent
+	}
+	return spent
+}
+
 // MethodName returns the name of a method that the server answers, or else nothing.
 func (s *Server) MethodName(method MethodID) string {
 	if found := (*s.services.Load())[method]; found != nil {

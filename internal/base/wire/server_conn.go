@@ -190,7 +190,7 @@ func (call *serverCall) run() {
 func (call *serverCall) reply(body outgoing, failure *Error) {
 	c, h := call.conn, header{kind: frameReply, call: call.id}
 	call.request.loan.repay()
-	call.noteIfSlow()
+	call.endTrace()
 	c.server.bytes.Add(uint64(call.cost) + uint64(body.payloadSize))
 	if c.shutOut(call.service) { // the upgrade was finalized while the handler ran
 		failure = c.errOldCaller()
@@ -215,7 +215,7 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 	call.cancel(errCallerLeft)
 }
 
-func (call *serverCall) noteIfSlow() {
+func (call *serverCall) endTrace() {
 	if call.trace == nil {
 		return
 	}
@@ -223,6 +223,7 @@ func (call *serverCall) noteIfSlow() {
 		account.Client, account.Request = call.conn.name, calltrace.Request{Method: uint16(call.service.id), Number: uint64(call.id)}
 		call.conn.server.slow.Add(account)
 	}
+	call.service.spent.Add(call.trace)
 }
 
 // afford charges for a request that will take more memory, once decoded, than callCost covers.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
@@ -34,6 +35,7 @@ type service struct {
 	run      func(context.Context, creds.Identity, incoming, answering)
 	observe  Observer // may be nil
 	held     [classes]atomic.Int64
+	spent    calltrace.Totals
 }
 
 func (s *Server) register(added *service) {

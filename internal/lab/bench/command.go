@@ -25,7 +25,7 @@ call fails, or if a call takes over 10 s.`,
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(renderNightCommand(), loneCommand(), burstCommand(), crowdCommand(), drainCommand(), tieringCommand(), mergeCommand(), loadCommand())
+	command.AddCommand(renderNightCommand(), loneCommand(), burstCommand(), crowdCommand(), drainCommand(), tieringCommand(), mergeCommand(), recordCommand(), loadCommand())
 	command.AddCommand(microCommands()...)
 	return command
 }

@@ -8,7 +8,7 @@
 #
 # HOST is this machine's name in one of the lists $DAYS, $NIGHTS, $STORES, $WORKERS and $CLIENTS. $PROGRAMS holds shoal,
 # a formatted bucket in seed/, and its creds/. START is a Unix time, and the other times are seconds after it.
-# Each worker and client leaves a share in LOGS, for "shoal bench merge".
+# Each worker and client leaves a share in LOGS, for "shoal bench merge". Every machine leaves a record there, for "shoal bench spent".
 set -eu
 : "${PROGRAMS:?}" "${DAYS:?}" "${STORES:?}"
 me=$1 logs=$2 step=$3
@@ -37,13 +37,17 @@ commas() { (IFS=, && echo "$*"); }
 sleep_until() { sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0)); }
 node() { # NAME NUMBER flags
 	"$shoal" node run --bucket s3://shoal --endpoint http://127.0.0.1:9000 --credential "$programs/creds/node.pem" --name "$1" --zone "$zone" \
-		--listen ":$((7460 + $2))" --advertise "$me:$((7460 + $2))" --debug-listen "127.0.0.1:$((7560 + $2))" \
+		--listen ":$((7460 + $2))" --advertise "$me:$((7460 + $2))" --debug-listen "127.0.0.1:$((7560 + $2))" --metrics-listen "127.0.0.1:$((7660 + $2))" \
 		--journal "$dir/$1/journal" --cache "$dir/$1/cache" "${@:3}" >>"$logs/$1.log" 2>&1
 }
 share() { # PROGRAM TREE flags
 	"$1" bench render-night --tree "$2" --share "$place/$length" --start-at "$(date -u -d "@$start" +%FT%TZ)" \
 		--warm-up "${warm}s" --duration "$((end - warm))s" --json "$logs/$2.json" --html '' "${@:3}" >"$logs/$2.log" 2>&1 || true
 	gzip "$logs/$2.json"
+}
+record() { # ROLE LAST-METRICS-NUMBER flags
+	"$bench" bench record "$logs/$tree.record.gz" --name "$me" --role "$1" --duration "$((start + end + 15 - EPOCHSECONDS))s" \
+		--metrics "$(seq -s, -f 127.0.0.1:%g 7660 $((7660 + $2)))" "${@:3}" >"$logs/$tree.record.log" 2>&1 &
 }
 mounts=$(seq -s, -f "$dir/%g" "$mounts_each")
 ulimit -n "$(ulimit -Hn)"
@@ -64,7 +68,7 @@ up)
 		for i in $(seq "$mounts_each"); do
 			mkdir -p "$dir/$i"
 			"$shoal" mount "$dir/$i" --addr "$addr" --credential "$programs/creds/client.pem" --zone "$zone" \
-				--cache-memory 256MiB --debug-listen "127.0.0.1:$((7560 + i))" >"$logs/mount$i.log" 2>&1 &
+				--cache-memory 256MiB --debug-listen "127.0.0.1:$((7560 + i))" --metrics-listen "127.0.0.1:$((7660 + i))" >"$logs/mount$i.log" 2>&1 &
 		done
 		timeout 60 sh -c "until [ \$(grep -c ' $dir/[0-9]* ' /proc/mounts) = $mounts_each ]; do sleep 0.2; done"
 	fi
@@ -82,7 +86,19 @@ set-up)
 run)
 	tree=$1 start=$2 warm=$3 end=$4
 	shift 4
-	watch=()
+	watch=() peers=(--peers "$(commas "${days[@]/%/:7459}")")
+	if among "$DAYS"; then
+		others=("${days[@]:0:place}" "${days[@]:place+1}")
+		record day 0 --listen :7459 --peers "$(commas "${others[@]/%/:7459}")" --sync-in "$dir"
+	elif among "$NIGHTS"; then
+		record night "$nodes_each" "${peers[@]}" --sync-in "$dir"
+	elif among "$WORKERS"; then
+		record worker "$mounts_each" "${peers[@]}"
+	elif among "$CLIENTS"; then
+		record client 0
+	else
+		record store 0
+	fi
 	if [[ ${WATCH:-1} == 1 ]] && among "${WORKERS%% *} ${CLIENTS%% *}"; then watch=(--admin-credential "$programs/creds/admin.pem"); fi
 	if among "$WORKERS"; then
 		share "$bench" "$tree" --mount "$mounts" --addr "$addr" "${watch[@]}"
@@ -92,8 +108,10 @@ run)
 		for resize; do
 			sleep_until $((start + ${resize%:*}))
 			name=$tree-${resize%:*}-$me
-			for i in $(seq "$nodes_each"); do node "$name-$i" "$i" "${night_flags[@]}" & done
-			wait
+			(
+				for i in $(seq "$nodes_each"); do node "$name-$i" "$i" "${night_flags[@]}" & done
+				wait
+			)
 			rm -rf "${dir:?}/$name"-*
 		done
 	elif among "${stores[0]}"; then
@@ -106,6 +124,7 @@ run)
 			echo "The drain at ${resize#*:} s took $((EPOCHSECONDS - start - ${resize#*:})) s."
 		done
 	fi
+	wait
 	;;
 clean)
 	awk -v dir="$dir/" 'index($2, dir) == 1 { print $2 }' /proc/mounts | xargs -r umount -l

@@ -79,6 +79,10 @@ func TestFiguresAndHealthFollowTheCluster(t *testing.T) {
 			t.Errorf("not exactly one node has the line %s in\n%s", line, pages)
 		}
 
+		if !strings.Contains(pages, `shoal_node_stage_seconds_total{method="change",stage="committing"} `) {
+			t.Errorf("no change has spent time on its commit in\n%s", pages)
+		}
+
 		names := regexp.MustCompile(`shoal_[a-z_]+`)
 		for _, path := range []string{"../../../packaging/alerts.yml", "../../../packaging/dashboard.json", "../../../docs/reference/monitoring.md"} {
 			for _, name := range names.FindAllString(string(must(os.ReadFile(path))), -1) {

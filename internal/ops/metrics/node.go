@@ -36,7 +36,7 @@ func (e *Endpoint) NodeCalls() func(method string) wire.Observer {
 // WatchNode adds a running node's figures and health.
 func (e *Endpoint) WatchNode(n *node.Node) {
 	e.check.Store(new(func(context.Context) error { return nodeHealth(observe(n)) }))
-	e.registry.MustRegister(projects{n})
+	e.registry.MustRegister(projects{n}, stages{n})
 	e.collect(func(s scrape) {
 		stats, blocks := observe(n)
 		s.flag("shoal_node_healthy", "1 if /healthz would succeed.", nodeHealth(stats, blocks) == nil)

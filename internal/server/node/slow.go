@@ -9,6 +9,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/control"
 )
 
+// Spent has the time that clients' calls have taken on this node, by method.
+func (n *Node) Spent() map[string]*calltrace.Totals { return n.parts.server.Spent() }
+
 func (p *parts) listSlowCalls(_ context.Context, _ creds.Identity, window *control.Window, _ []byte) (*control.SlowCalls, [][]byte, error) {
 	named := func(log *calltrace.Log) (calls []control.NamedCall) {
 		for _, call := range log.Within(window.Length) {
