@@ -26,6 +26,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Routing](routing.md). How does a client cheaply leave a hung owner, and learn of new nodes?
 - [Making a tenfold resize cheap](resizing.md). Why did the p99 rise 39 times in the first resize with 4,000 clients?
 - [Render night on separate machines](separate-machines.md). What does a resize cost where nodes share no processors or links?
+- [Where render night's time goes](where-the-time-goes.md). At full size, what do the machines and the calls wait for, and how far is that from the limit?
 - [Serving a crowd without losing the nodes](crowds.md). How do heartbeats get past thousands of handshakes?
 - [Idle traffic that does not grow with the cluster](idle-traffic.md). Why did 120 idle nodes send 400 MB/s?
 - [Connections among 20,000 clients and 300 nodes](connections.md). How do we avoid connecting everybody to everybody?

@@ -8,7 +8,7 @@
 #
 # HOST is this machine's name in one of the lists $DAYS, $NIGHTS, $STORES, $WORKERS and $CLIENTS. $PROGRAMS holds shoal,
 # a formatted bucket in seed/, and its creds/. START is a Unix time, and the other times are seconds after it.
-# Each worker and client leaves a share in LOGS, for "shoal bench merge". Every machine leaves a record there, for "shoal bench spent".
+# Each worker and client leaves a share in LOGS, and every machine a record, for "shoal bench merge".
 set -eu
 : "${PROGRAMS:?}" "${DAYS:?}" "${STORES:?}"
 me=$1 logs=$2 step=$3

@@ -76,6 +76,7 @@ func saveJSON(out io.Writer, path string, value any) error {
 func mergeCommand() *cobra.Command {
 	var outputs outputFlags
 	var skew time.Duration
+	var records []string
 	command := &cobra.Command{
 		Use:     "merge FILE...",
 		Short:   "Merge the JSON files of render-night's shares into one report",
@@ -97,10 +98,11 @@ func mergeCommand() *cobra.Command {
 			if want := shares[0].Records[0].Lane.Shares; len(shares) < want {
 				return fmt.Errorf("the run had %d shares, and only %d are given", want, len(shares))
 			}
-			return outputs.write(command.OutOrStdout(), shares, skew, false)
+			return errors.Join(outputs.write(command.OutOrStdout(), shares, skew, false), writeSpent(command.OutOrStdout(), shares, skew, records))
 		},
 	}
 	command.Flags().DurationVar(&skew, "clock-skew", 100*time.Millisecond, "the most by which two machines' clocks differed")
+	command.Flags().StringSliceVar(&records, "records", nil, "also say where the time went, from these `files` of \"shoal bench record\"")
 	outputs.register(command.Flags())
 	return command
 }

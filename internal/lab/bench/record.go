@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/lab/bench/lone"
+	"github.com/shoal-fs/shoal/internal/lab/bench/night"
+	"github.com/shoal-fs/shoal/internal/lab/bench/report"
 	"github.com/shoal-fs/shoal/internal/lab/bench/usage"
 )
 
@@ -32,7 +36,7 @@ func recordCommand() *cobra.Command {
 		Short: "Record what this machine does in each second of a run",
 		Long: `Record what this machine's processors, links, disks, nodes and mounts do in each second of a run.
 
-It also times bare round trips and syncs beside the load. "shoal bench spent" makes a table of all machines' records.`,
+It also times bare round trips and syncs beside the load. "shoal bench merge --records" makes tables of all machines' records.`,
 		Example: "  shoal bench record day0.gz --name day0 --role day --metrics 127.0.0.1:7461 --listen :7459 --peers day1:7459",
 		Args:    cobra.ExactArgs(1),
 		RunE:    interruptible(f.run),
@@ -95,4 +99,27 @@ func dialRecorder(ctx context.Context, addr string) (net.Conn, error) {
 			return conn, err
 		}
 	}
+}
+
+// writeSpent says where a run's time went, if its machines have left records.
+func writeSpent(out io.Writer, shares []*night.Share, skew time.Duration, paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	records := make([]*usage.Record, len(paths))
+	for i, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		records[i], err = usage.Read(file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return fmt.Errorf("reading %s: %w", path, err)
+		}
+	}
+	summary, err := night.Summarize(shares, skew)
+	if err == nil {
+		_, err = fmt.Fprint(out, "\n", report.Spent(summary, night.Tails(shares, summary), records))
+	}
+	return err
 }

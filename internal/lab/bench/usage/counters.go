@@ -30,7 +30,10 @@ const (
 	diskRead    = "disk read "
 )
 
-const sectorSize = 512
+const (
+	sectorSize = 512
+	scrapeWait = 5 * time.Second
+)
 
 func (r reading) readMachine() error {
 	proc, procErr := procfs.NewDefaultFS()
@@ -75,8 +78,8 @@ func program(args []string) string {
 }
 
 // readMetrics adds Shoal's own counters, and returns the shards of each node.
-func (r reading) readMetrics(ctx context.Context, addrs []string, within time.Duration) map[string]int {
-	ctx, cancel := context.WithTimeout(ctx, within)
+func (r reading) readMetrics(ctx context.Context, addrs []string) map[string]int {
+	ctx, cancel := context.WithTimeout(ctx, scrapeWait)
 	defer cancel()
 	pages := make([]model.Vector, len(addrs))
 	var all sync.WaitGroup

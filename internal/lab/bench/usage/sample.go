@@ -77,7 +77,7 @@ func (r *Recorder) Record(ctx context.Context, out io.Writer) error {
 	for err == nil && ctx.Err() == nil {
 		now, counters := time.Now(), reading{}
 		err = counters.readMachine()
-		shards := counters.readMetrics(ctx, r.Metrics, r.Every)
+		shards := counters.readMetrics(ctx, r.Metrics)
 		sample := Sample{At: now, Took: now.Sub(before), Rise: seen.rise(counters), Shards: shards, RoundTrips: roundTrips.take(), Syncs: syncs.take()}
 		if !before.IsZero() && ctx.Err() == nil {
 			err = errors.Join(err, lines.Encode(sample), zipped.Flush())
