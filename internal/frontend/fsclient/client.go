@@ -126,6 +126,8 @@ type Client struct {
 	turns       inodeTurns
 
 	forecast  forecast
+	trees     smallTrees
+	ticks     ticks
 	drafts    drafts
 	sequences sequences
 	spaces    spaces

@@ -10,10 +10,10 @@ import (
 
 // closings keeps the promise of fsop.Change.WillClose.
 type closings struct {
-	underWay sync.Map // Its keys are channels that are closed once an owner has heard of a close.
-
 	mu      sync.Mutex
 	writing map[ident.Ino]*writing
+	tellers map[ident.Shard]*closeTeller
+	ending  bool // Files that are still open count as closed.
 }
 
 type writing struct {
@@ -71,31 +71,11 @@ func (t *closings) isWriting(ino ident.Ino) bool {
 	return t.writing[ino] != nil
 }
 
-// tellOfClose leaves a draft, so that the owner is told again if a salvage loses what it has heard.
-func (c *Client) tellOfClose(ino ident.Ino) {
-	told, last := make(chan struct{}), fsop.FileVersion{Ino: ino, Version: c.wrote(ino).Of(ino)}
-	req := &fsop.DraftsRequest{Shard: ino.Shard(), Doubted: fsop.FileVersions{last}, Client: c.id}
-	req.Finished = c.drafts.finishedAmong(req.Doubted)
-	c.closings.underWay.Store(told, nil)
-	c.spawn(func() {
-		defer close(told)
-		defer c.closings.underWay.Delete(told)
-		c.untilAdmitted(func() error {
-			reply, err := call(c.life, c, fsop.CheckDrafts, req.Shard, req)
-			if err == nil {
-				c.drafts.wrote(last) // The draft may have been forgotten meanwhile.
-				c.drafts.finish(req.Finished)
-				c.drafts.told(req, reply)
-			}
-			return err
-		})
-	})
-}
-
 // closeWritten tells of the files that are still open for writing, as the client ends.
 func (c *Client) closeWritten() {
 	var promised []ident.Ino
 	c.closings.mu.Lock()
+	c.closings.ending = true
 	for ino, w := range c.closings.writing {
 		if w.promised {
 			promised, w.promised = append(promised, ino), false

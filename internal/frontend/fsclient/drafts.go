@@ -49,6 +49,8 @@ type drafts struct {
 type draft struct {
 	Draft
 	record DraftRecord // nil if the client can have no successor
+	// inherited is set for a predecessor's, which may have died before it told of the close.
+	inherited bool
 }
 
 func (d *draft) save() {
@@ -63,7 +65,7 @@ func (d *drafts) init(opts *Options, isWriting func(ident.Ino) bool) {
 	d.keep, d.names.limit, d.byShard = opts.Draft, nameHintBytes, map[ident.Shard]map[ident.Ino]*draft{}
 	if opts.Predecessor != nil {
 		for saved, record := range opts.Predecessor.Drafts {
-			d.add(&draft{saved, record})
+			d.add(&draft{saved, record, true})
 		}
 	}
 }
@@ -164,14 +166,14 @@ func (d *drafts) told(req *fsop.DraftsRequest, reply *fsop.DraftsReply) {
 }
 
 // settle takes in an owner's answer. It forgets the drafts that are in the bucket, unless their closes are yet to be told, and
-// returns some of those that a salvage has put in doubt.
+// returns some of those that a salvage has put in doubt, or whose closes a predecessor has left untold.
 func (d *drafts) settle(req *fsop.DraftsRequest, reply *fsop.DraftsReply) (doubted fsop.FileVersions) {
 	d.told(req, reply)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	files := d.byShard[req.Shard]
 	for ino, file := range files {
-		if pos := file.pos(); pos < reply.SalvagedAt {
+		if pos := file.pos(); pos < reply.SalvagedAt || file.inherited && file.Marked < file.Version && !d.isWriting(ino) {
 			doubted = append(doubted, file.FileVersion)
 		} else if pos <= reply.Stored && (file.Marked >= file.Version || !d.isWriting(ino)) {
 			if delete(files, ino); file.record != nil {

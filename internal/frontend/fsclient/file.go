@@ -91,7 +91,9 @@ func (f *File) Close() {
 	if f.client.opened.count(f.ino, -1, 0) {
 		f.client.refund(f.ino)
 	}
-	f.client.forecast.closed(f.ino)
+	if f.client.forecast.closed(f.ino) {
+		f.client.trees.closedSmallFile()
+	}
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
 	}

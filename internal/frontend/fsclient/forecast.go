@@ -1,6 +1,8 @@
 package fsclient
 
 import (
+	"hash/maphash"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -8,21 +10,22 @@ import (
 )
 
 const (
-	// staysSmall is the largest size at which a file's bytes cost less than having it on another shard would.
+	// staysSmall is the largest mean size at which files' bytes cost less than having them on other shards would.
 	staysSmall = 256 << 10
-	// A directory's next file is expected to be small after smallRun small ones, or doubtfulRun since a large one.
-	smallRun    = 4
-	doubtfulRun = 64
+	// A mean counts once it has leastInFolder files, or leastAnywhere if they are from other folders.
+	leastInFolder, leastAnywhere = 4, 32
+	// A mean of mostSampled files loses half its weight.
+	mostSampled = 128
 
 	// After a file of frameBytes, so many more are expected to be frames, in any directory that has not shown otherwise.
 	frameBytes     = 4 << 20
 	framesExpected = 16
 
-	maxForecastDirs = 1024
+	maxFileClasses = 4096
 )
 
-// forecast guesses whether a new file will stay small, from those that this client has made in the same directory.
-// A wrong guess costs only time.
+// forecast guesses whether a new file will stay small, from the mean size of those like it that this client has made. So
+// a rare large file sends no small ones away, and neither do the frames beside their lock files. A wrong guess costs only time.
 type forecast struct {
 	// unfinished samples the files that were created and have not been closed. Closing any other takes no lock.
 	unfinished [128]atomic.Pointer[newFile]
@@ -33,60 +36,111 @@ type forecast struct {
 	// frames counts down the files that are still expected to be frames.
 	frames atomic.Int64
 
-	mu sync.Mutex
-	// runs counts each directory's small files in a row, up to smallRun.
-	runs map[ident.Ino]int
+	mu    sync.Mutex
+	sizes map[fileClass]sizeSample
 }
 
-type newFile struct{ ino, dir ident.Ino }
+// fileClass is the files in a folder with a suffix. Either is zero for all of them.
+type fileClass struct {
+	dir    ident.Ino
+	suffix uint64
+}
 
-func (f *forecast) small(dir ident.Ino) bool {
+var suffixSeed = maphash.MakeSeed()
+
+// classOf takes all of a name from its first inner dot on, but for the digits, so that a.0001.exr.tmp is like b.0002.exr.tmp.
+func classOf(dir ident.Ino, name string) fileClass {
+	var hash maphash.Hash
+	hash.SetSeed(suffixSeed)
+	name = strings.TrimLeft(name, ".")
+	stem, _, _ := strings.Cut(name, ".")
+	for _, letter := range []byte(name[len(stem):]) {
+		if letter < '0' || letter > '9' {
+			_ = hash.WriteByte(letter) // It never fails.
+		}
+	}
+	return fileClass{dir, hash.Sum64() | 1}
+}
+
+func (c fileClass) anywhere() fileClass { return fileClass{suffix: c.suffix} }
+func (c fileClass) anyName() fileClass  { return fileClass{dir: c.dir} }
+
+// sizeSample has the files that were closed, and the bytes of those and of the large ones that are still being written.
+type sizeSample struct{ files, bytes uint64 }
+
+func (s sizeSample) isLarge() bool { return s.bytes > s.files*staysSmall }
+
+type newFile struct {
+	ino   ident.Ino
+	class fileClass
+	size  atomic.Uint64
+	// sampled is the part of the size that the samples have. It is changed under the forecast's mu.
+	sampled atomic.Uint64
+}
+
+// small goes by the narrowest class that has shown something.
+func (f *forecast) small(class fileClass) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.runs[dir] == smallRun
+	for _, c := range []fileClass{class, class.anywhere(), class.anyName()} {
+		if sample := f.sizes[c]; sample.isLarge() {
+			return false
+		} else if sample.files >= leastAnywhere || sample.files >= leastInFolder && c.dir != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // begin reports whether the file before this one has been closed. Until created, the answer for any other is no.
 func (f *forecast) begin() (inTurn bool) { return f.latest.Swap(uint64(ident.Root)) == 0 }
 
-func (f *forecast) created(ino, dir ident.Ino) {
+func (f *forecast) created(ino ident.Ino, class fileClass) {
 	f.latest.Store(uint64(ino))
-	bucketOf(f.unfinished[:], uint64(ino)).Store(&newFile{ino, dir})
+	bucketOf(f.unfinished[:], uint64(ino)).Store(&newFile{ino: ino, class: class})
 }
 
 // frame reports whether the regular file that is about to be made is expected to be one.
 func (f *forecast) frame() bool { return f.frames.Add(-1) >= 0 }
 
-// wrote learns from a write that ends at size.
+// wrote learns from a write that ends at size. It takes the lock only as a large file doubles.
 func (f *forecast) wrote(ino ident.Ino, size uint64) {
-	if size > staysSmall {
-		f.finished(ino, true)
+	if file := bucketOf(f.unfinished[:], uint64(ino)).Load(); file != nil && file.ino == ino && size > file.size.Load() {
+		if file.size.Store(size); size > max(staysSmall, 2*file.sampled.Load()) {
+			f.learn(file, 0)
+		}
 	}
 	if size >= frameBytes {
 		f.frames.Store(framesExpected)
 	}
 }
 
-func (f *forecast) closed(ino ident.Ino) {
+// closed reports whether the file is a new one that has stayed small.
+func (f *forecast) closed(ino ident.Ino) (small bool) {
 	f.latest.CompareAndSwap(uint64(ino), 0)
-	f.finished(ino, false)
-}
-
-// finished learns from a file that has been closed or has grown large, whichever comes first.
-func (f *forecast) finished(ino ident.Ino, large bool) {
 	place := bucketOf(f.unfinished[:], uint64(ino))
 	file := place.Load()
 	if file == nil || file.ino != ino || !place.CompareAndSwap(file, nil) {
-		return
+		return false
 	}
+	f.learn(file, 1)
+	return file.size.Load() <= staysSmall
+}
+
+// learn adds a file's growth to the samples of its classes, and one to their files if it has been closed.
+func (f *forecast) learn(file *newFile, closed uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	run, known := f.runs[file.dir]
-	if !known && len(f.runs) == maxForecastDirs || f.runs == nil {
-		f.runs = map[ident.Ino]int{}
+	if f.sizes == nil || len(f.sizes) >= maxFileClasses {
+		f.sizes = map[fileClass]sizeSample{}
 	}
-	if run = min(run+1, smallRun); large {
-		run = smallRun - doubtfulRun
+	size := max(min(file.size.Load(), mostSampled*staysSmall), file.sampled.Load()) // One huge file is forgotten like any other.
+	grown := size - file.sampled.Swap(size)
+	for _, c := range []fileClass{file.class, file.class.anywhere(), file.class.anyName()} {
+		sample := sizeSample{f.sizes[c].files + closed, f.sizes[c].bytes + grown}
+		if sample.files == mostSampled {
+			sample = sizeSample{sample.files / 2, sample.bytes / 2}
+		}
+		f.sizes[c] = sample
 	}
-	f.runs[file.dir] = run
 }

@@ -75,7 +75,7 @@ func (c *Client) finishTelling() {
 	defer cancel()
 	c.tellLastLosses(ctx)
 	awaitAll(ctx, &c.refunds.underWay)
-	awaitAll(ctx, &c.closings.underWay)
+	c.FlushCloses(ctx)
 	awaitAll(ctx, &c.making.givingUp)
 }
 

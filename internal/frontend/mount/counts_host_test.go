@@ -190,6 +190,10 @@ func (h *host) answer(ctx context.Context, asks *json.Decoder, answers *json.Enc
 	for ask := ""; asks.Decode(&ask) == nil; {
 		var answer reading
 		err := h.settle(ctx)
+		for _, client := range h.clients {
+			client.FlushCloses(ctx)
+		}
+		err = errors.Join(err, h.settle(ctx))
 		if err == nil && ask == askRead {
 			answer, err = h.read(ctx)
 		} else if ask == askWatch {

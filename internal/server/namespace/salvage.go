@@ -195,8 +195,11 @@ func (v View) fallsShort(node *inode, version ident.Pos) (short bool, _ error) {
 	return short, err
 }
 
+// RuleLateClose covers the word of a close that comes after its client has opened the file again, and written to it.
+var RuleLateClose = rule.Declare("a close counts only for the writes before it")
+
 // MarkShort takes in a client's last writes to some files, so that nobody can publish those that a salvage has left short.
-// The others no longer wait for that client's close.
+// The others no longer wait for that client's close, unless it has written to them since.
 func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
 	for _, file := range wrote {
 		node, found, err := get[inode](t.Map, inodeKey(file.Ino))
@@ -207,7 +210,8 @@ func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
 		if err != nil {
 			return err
 		}
-		closed := by != 0 && node.Closer == by
+		reopened := file.Version != 0 && node.DataVersion > max(file.Version, t.SalvagedAt) && RuleLateClose.Kept()
+		closed := by != 0 && node.Closer == by && !reopened
 		if closed {
 			node.Closer = 0
 		}

@@ -25,6 +25,7 @@ type maker struct {
 	owner     *owner
 	ticket    fsop.Ticket
 	unrenewed bool // as in fsop.Write
+	unaudited bool // as in fsop.Reply
 	// answer is set by the proposal's Build, and is nil if the record does not answer the client.
 	answer *namespace.Answer
 	// renewal is set once the record has its position.
@@ -39,7 +40,10 @@ type maker struct {
 
 func newMaker(o *owner, req *namespace.Request) *maker {
 	unrenewed := req.Write != nil && req.Write.Unrenewed
-	return &maker{Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered}, owner: o, ticket: req.Ticket, unrenewed: unrenewed}
+	return &maker{
+		Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered},
+		owner: o, ticket: req.Ticket, unrenewed: unrenewed, unaudited: !o.host.config.Load().Policy.Audit,
+	}
 }
 
 // prepareAnswer is a commit.Proposal's Answer. It renews the maker's leases, and has the replicas answer the maker
@@ -51,7 +55,7 @@ func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
 	o := m.owner
 	m.renewal = m.renew(r, t)
 	if m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r) {
-		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal}).MarshalMsg(nil) // Appending plain fields cannot fail.
+		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal, Unaudited: m.unaudited}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
 	}
 }

@@ -1,0 +1,114 @@
+package fsclient
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+const (
+	// gatherClosesFor is the pause after a shard has been told of closes. A lone close is told at once.
+	gatherClosesFor = 50 * time.Millisecond
+	mostGathered    = 128
+)
+
+// closeTeller tells one shard of this client's closes, many in each commit. The closings' mu guards it.
+type closeTeller struct {
+	untold  fsop.FileVersions
+	hurried chan struct{} // It is closed once somebody waits, which ends the pauses.
+	done    chan struct{}
+}
+
+// tellOfClose does not block.
+func (c *Client) tellOfClose(ino ident.Ino) {
+	t, shard, last := &c.closings, ino.Shard(), fsop.FileVersion{Ino: ino, Version: c.wrote(ino).Of(ino)}
+	t.mu.Lock()
+	teller, running := t.tellers[shard]
+	if !running {
+		if t.tellers == nil {
+			t.tellers = map[ident.Shard]*closeTeller{}
+		}
+		teller = &closeTeller{hurried: make(chan struct{}), done: make(chan struct{})}
+		t.tellers[shard] = teller
+	}
+	teller.untold = append(teller.untold, last)
+	if t.mu.Unlock(); !running {
+		c.spawn(func() { c.runTeller(shard, teller) })
+	}
+}
+
+func (c *Client) runTeller(shard ident.Shard, teller *closeTeller) {
+	defer close(teller.done)
+	for {
+		closed, more := c.closings.takeUntold(shard)
+		if len(closed) == 0 {
+			return
+		}
+		if c.tellOfCloses(shard, closed); !more {
+			select {
+			case <-time.After(gatherClosesFor):
+			case <-teller.hurried:
+			case <-c.life.Done():
+			}
+		}
+	}
+}
+
+// takeUntold returns the shard's next batch, and ends its teller if there is none. It leaves a file that is open for writing
+// again to its next close, since an owner of 0.5.0 would take this one for that.
+func (t *closings) takeUntold(shard ident.Shard) (batch fsop.FileVersions, more bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	teller := t.tellers[shard]
+	for ; len(teller.untold) > 0 && len(batch) < mostGathered; teller.untold = teller.untold[1:] {
+		file := teller.untold[0]
+		if w := t.writing[file.Ino]; w != nil && !t.ending {
+			w.promised = true
+		} else if i := slices.IndexFunc(batch, func(v fsop.FileVersion) bool { return v.Ino == file.Ino }); i >= 0 {
+			batch[i].Version = max(batch[i].Version, file.Version)
+		} else {
+			batch = append(batch, file)
+		}
+	}
+	if len(batch) == 0 {
+		delete(t.tellers, shard)
+	}
+	return batch, len(teller.untold) > 0
+}
+
+// tellOfCloses leaves drafts, so that the owner is told again if a salvage loses what it has heard.
+func (c *Client) tellOfCloses(shard ident.Shard, closed fsop.FileVersions) {
+	req := &fsop.DraftsRequest{Shard: shard, Doubted: closed, Client: c.id, Finished: c.drafts.finishedAmong(closed)}
+	c.untilAdmitted(func() error {
+		reply, err := call(c.life, c, fsop.CheckDrafts, shard, req)
+		if err == nil {
+			for _, file := range closed {
+				c.drafts.wrote(file) // The draft may have been forgotten meanwhile.
+			}
+			c.drafts.finish(req.Finished)
+			c.drafts.told(req, reply)
+		}
+		return err
+	})
+}
+
+// FlushCloses returns once the owners have been told of the closes so far, or the context has ended.
+func (c *Client) FlushCloses(ctx context.Context) {
+	c.closings.mu.Lock()
+	tellers := slices.Collect(maps.Values(c.closings.tellers))
+	for _, teller := range tellers {
+		select {
+		case <-teller.hurried:
+		default:
+			close(teller.hurried)
+		}
+	}
+	c.closings.mu.Unlock()
+	for _, teller := range tellers {
+		_, _ = await(ctx, teller.done)
+	}
+}
