@@ -12,6 +12,8 @@ A crash cannot make the proof claim too much, since it follows the sync. No reco
 **The last milliseconds.** At first no answer waited, and a busy volume wrote one proof in 10 ms. We passed the second sync over for speed, since it only reports a loss that takes damaged disks in two zones.
 But one damaged disk is enough if the other holder is declared lost, so answers now wait. A proof is one sector, and cannot be torn. If the file system has no room even to overwrite it, answers go on under the older proof.
 
+Since level 6, [stamped sectors](../stamped-sectors.md) spare most answers that wait.
+
 **What was built, and failed.**
 
 | Design | Result |

@@ -71,3 +71,6 @@ func (g Gate) Check(at Level) error {
 
 // ReplacedCredential lets a client keep its id under another credential. A node of 0.5.0 would take it for a stranger.
 var ReplacedCredential = Gate{6, "replacing a mount's credential"}
+
+// StampedSectors lets a journal answer after one sync. Release 0.5.0 cannot open a folder that has them.
+var StampedSectors = Gate{6, "stamping the journals' sectors"}

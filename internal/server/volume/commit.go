@@ -33,6 +33,7 @@ type batchBuffer struct {
 	small   []byte
 	parts   [][]byte
 	entries []entry
+	stamped []byte // is the whole write, if the file has stamps
 }
 
 func (v *Volume) enqueue(q queued) {
@@ -153,7 +154,7 @@ func (v *Volume) writeBatch() error {
 	}
 	// The last record may overhang the file's size, so no record is too large and no file ends in a hole.
 	file := v.active
-	room := v.fileSize - file.end - int64(len(file.index))
+	room := file.room(v.fileSize)
 	count, bytes := 0, int64(0)
 	for ; count < len(v.queue) && bytes < room && !maxBatch.Reached(bytes); count++ {
 		bytes += v.queue[count].Size()
@@ -161,20 +162,25 @@ func (v *Volume) writeBatch() error {
 	batch := v.queue[:count]
 
 	v.mu.Unlock()
-	offset := v.buffer.lay(file, batch)
-	err := file.Write(offset, v.buffer.parts...)
+	address := v.buffer.lay(file, batch)
+	err := file.Write(address, v.buffer.parts...)
 	clear(v.buffer.parts)
 	v.mu.Lock()
 	if err != nil {
 		return err
 	}
 
+	file.end = file.after(file.end + bytes - int64(count)*entrySize)
+	vouched := file.hasStamps && (file.address(file.end) <= file.stamped && v.prover.names(file) || !RuleProveUnstamped.Kept())
 	for i, e := range v.buffer.entries {
 		file.index = slices.Grow(file.index, entrySize)[:len(file.index)+entrySize]
 		e.put(file.index[len(file.index)-entrySize:])
-		file.end += e.size()
-		if s := batch[i].stream; !s.dropped { // A probe needs no proof.
-			v.prover.owe(s, v.synced+uint64(count))
+		switch s := batch[i].stream; {
+		case s.dropped: // A probe needs no proof.
+		case vouched:
+			v.prover.follow()
+		default:
+			v.prover.owe(file, s, v.synced+uint64(count))
 		}
 		v.apply(batch[i], place{file.number, e.extent})
 	}
@@ -185,32 +191,39 @@ func (v *Volume) writeBatch() error {
 	v.backlogged += (float64(min(len(v.queue), 1)) - v.backlogged) / 16
 	v.stats.Syncs++
 	v.stats.WrittenBytes += bytes
-	if bytes >= room {
+	left := file.room(v.fileSize)
+	if left <= 0 || v.lacksStamps(file) && len(v.free) > 0 && v.free[len(v.free)-1].stamped > 0 {
+		if file.hasStamps {
+			file.stamped = max(file.stamped, file.address(file.end))
+		}
 		v.finishFile(file)
 		v.active = nil
 		v.wakeJanitor()
-	} else if half := v.fileSize / 2; room > half && room-bytes <= half {
+	} else if half := v.fileSize / 2; room > half && left <= half {
 		v.wakeJanitor()
 	}
 	return nil
 }
 
-// lay fills the buffer with the batch as it goes at the end of the file, and returns the offset to write it at.
-func (b *batchBuffer) lay(file *logFile, batch []queued) (offset int64) {
+// lay fills the buffer with the batch as it goes at the end of the file, and returns the address to write it at.
+func (b *batchBuffer) lay(file *logFile, batch []queued) (address int64) {
 	b.small, b.parts, b.entries = b.small[:0], b.parts[:0], b.entries[:0]
-	offset = file.end
-	if offset == firstRecord {
-		offset = 0
-		b.small = append(b.small, encodeWords(0, file.sequence, uint64(file.salt))...)
-		b.small = append(b.small, make([]byte, sector)...)
+	b.stamped, address = b.stamped[:0], file.address(file.end)
+	if address == firstRecord {
+		if address = 0; file.hasStamps {
+			b.stamped = append(b.stamped, file.label()...)
+		} else {
+			b.small = append(b.small, file.label()...)
+		}
 	}
 	unlisted, next := 0, file.end // small[unlisted:] is not in parts yet
-	for _, q := range batch {
+	for i, q := range batch {
 		e := entry{q.kind, q.stream.id, q.pos, extent{uint32(next), uint32(len(q.Header)), uint32(len(q.Payload))}}
 		b.entries = append(b.entries, e)
 		next += e.size()
 		b.small = append(b.small, make([]byte, frameSize)...)
-		frame{e, uint32(file.end), checksum(0, q.Header), checksum(0, q.Payload)}.put(file.salt, b.small[len(b.small)-frameSize:])
+		endsWrite := file.hasStamps && i == len(batch)-1
+		frame{e, uint32(file.end), checksum(0, q.Header), checksum(0, q.Payload), endsWrite}.put(file.salt, b.small[len(b.small)-frameSize:])
 		for _, part := range [][]byte{q.Header, q.Payload} {
 			if len(part) < copyBelow {
 				b.small = append(b.small, part...)
@@ -220,9 +233,16 @@ func (b *batchBuffer) lay(file *logFile, batch []queued) (offset int64) {
 			unlisted = len(b.small)
 		}
 	}
-	b.small = append(b.small, make([]byte, -next&(pageSize-1))...)
+	if !file.hasStamps {
+		b.small = append(b.small, padding[:-next&(pageSize-1)]...)
+		b.parts = append(b.parts, b.small[unlisted:])
+		return address
+	}
 	b.parts = append(b.parts, b.small[unlisted:])
-	return offset
+	b.stamped = file.stamp(b.stamped, file.address(file.end), pageSize, b.parts...)
+	clear(b.parts)
+	b.parts = append(b.parts[:0], b.stamped)
+	return address
 }
 
 // apply enters a record that has become durable in its stream.
@@ -269,38 +289,56 @@ func (v *Volume) startFile() error {
 			return err
 		}
 	}
-	last := len(v.free) - 1
-	v.active = &logFile{slot: v.free[last], sequence: v.nextSequence, salt: v.random.Uint32(), end: firstRecord}
-	v.free = v.free[:last]
+	v.active = &logFile{slot: v.takeSpare(), sequence: v.nextSequence, salt: v.random.Uint32(), end: firstRecord}
+	if v.stamping {
+		v.active.layout = v.stampedLayout(v.active.number)
+	} else {
+		v.active.stamped = 0
+	}
+	if v.lacksStamps(v.active) {
+		v.wakeJanitor()
+	}
 	v.nextSequence++
 	v.files[v.active.number] = v.active
 	return nil
 }
 
-// addSpare creates a free file of zeros. The caller holds mu, which is released around the I/O.
+func (v *Volume) takeSpare() slot {
+	last := len(v.free) - 1
+	spare := v.free[last]
+	v.free = v.free[:last]
+	return spare
+}
+
+// addSpare creates a free file of blank sectors, or of zeros. The caller holds mu, which is released around the I/O.
 func (v *Volume) addSpare(size int64) error {
-	number := v.nextNumber
+	spare, blank := slot{number: v.nextNumber}, v.stamping && size > 0
 	v.nextNumber++
 	v.mu.Unlock()
-	file, err := v.disk.Open(slotName(number))
-	if err == nil {
-		err = file.Resize(size)
+	var err error
+	if spare.File, err = v.disk.Open(slotName(spare.number)); err == nil && !blank {
+		err = spare.Resize(size)
 	}
-	if err == nil { // before any record, so that a torn write cannot leave records under a label of zeros
-		err = labelFree(file)
+	if err == nil { // before any record or stamp, so that a torn write cannot leave those under a label of zeros
+		err = labelFree(spare)
+	}
+	if err == nil && blank {
+		err = v.fillBlank(&spare, size)
+	} else if err == nil {
+		spare.size = size
 	}
 	v.mu.Lock()
-	if err != nil {
-		size = 0
-	}
-	if file != nil {
-		v.free = append(v.free, slot{file, number, size})
+	if spare.File != nil {
+		v.free = append(v.free, spare)
 	}
 	return err
 }
 
+// room returns how many more bytes the file takes, if it is to have a size.
+func (f *logFile) room(size int64) int64 { return f.offset(size) - f.end - int64(len(f.index)) }
+
 // finishFile accounts for a file that takes no more records.
 func (v *Volume) finishFile(file *logFile) {
-	file.size = max(file.size, file.end+int64(len(file.index)))
+	file.size = max(file.size, file.address(file.after(file.end)+int64(len(file.index))))
 	v.fullBytes += file.size
 }

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +36,8 @@ type File = interface {
 	Write(offset int64, parts ...[]byte) error
 	// Resize cuts the file short, or writes zeros up to size.
 	Resize(size int64) error
+	// Fill writes copies of one sector from one offset up to another. Both are multiples of its size.
+	Fill(from, to int64, sector []byte) error
 	Size() (int64, error)
 }
 
@@ -157,7 +160,6 @@ func (f realFile) Write(offset int64, parts ...[]byte) error {
 	return nil
 }
 
-// Resize syncs its zeros piece by piece, so that a commit never waits behind many of them.
 func (f realFile) Resize(size int64) error {
 	end, err := f.Size()
 	if err != nil {
@@ -166,12 +168,17 @@ func (f realFile) Resize(size int64) error {
 	if size < end {
 		return errors.Join(f.Truncate(size), f.Sync())
 	}
-	zeros := make([]byte, zeroWrite)
-	for written := 1; end < size && err == nil; end, written = end+zeroWrite, written+1 {
-		if end+zeroWrite >= size || written%(zeroPiece/zeroWrite) == 0 {
-			err = f.Write(end, zeros[:min(zeroWrite, size-end)])
+	return f.Fill(end, size, padding[:sector])
+}
+
+// Fill syncs piece by piece, so that a commit never waits behind much of it.
+func (f realFile) Fill(from, to int64, sector []byte) (err error) {
+	filler := bytes.Repeat(sector, zeroWrite/len(sector))
+	for ; from < to && err == nil; from = roundUp(from+1, zeroWrite) {
+		if next := min(to, roundUp(from+1, zeroWrite)); next == to || next%zeroPiece == 0 {
+			err = f.Write(from, filler[:next-from])
 		} else {
-			_, err = f.WriteAt(zeros, end)
+			_, err = f.WriteAt(filler[:next-from], from)
 		}
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 // logFile is one use of a file, from its label being written until it is freed.
 type logFile struct {
 	slot
+	layout
 	sequence uint64
 	salt     uint32
 	proven   int64 // how far it had been synced, by the proof that Open found
@@ -18,6 +19,8 @@ type logFile struct {
 	end   int64  // of the records
 	index []byte // until it has been written
 	live  int64  // the cost of the records that are still needed
+	// firstOwed is the first count of changes that has waited for a proof of this use, or zero.
+	firstOwed uint64
 	// stuck means that a damaged record could not be copied forward, so the file stays until that is mended or trimmed.
 	stuck bool
 }
@@ -27,6 +30,8 @@ type slot struct {
 	File
 	number uint32
 	size   int64
+	// stamped is the address up to which every sector was sound before the file's latest use. It is a multiple of sector.
+	stamped int64
 }
 
 const slotFormat = "%08d.log"
@@ -49,13 +54,20 @@ func readSector(file File, number int64) ([]byte, error) {
 	return p[:sector], err
 }
 
+// readStretch returns what the file has of a range of offsets.
+func (f *logFile) readStretch(offset, length int64) ([]byte, error) {
+	from := f.address(offset)
+	p, err := readAt(f, from, f.address(offset+length)-from)
+	return f.strip(p, from), err
+}
+
 // read returns the record that want describes, or ErrDamaged.
 func (f *logFile) read(want entry, parts Parts) (Record, error) {
 	length := want.size()
 	if parts == HeaderOnly {
 		length -= int64(want.payloadLen)
 	}
-	p, err := readAt(f, int64(want.offset), length)
+	p, err := f.readStretch(int64(want.offset), length)
 	if err != nil {
 		return Record{}, err
 	}
@@ -74,7 +86,11 @@ func (f *logFile) damage(e entry) error {
 
 // writeIndex stores the index after the records, which end at end, and then says where it is.
 func (f *logFile) writeIndex(end int64, index []byte) error {
-	if err := f.Write(end, index); err != nil {
+	at, stored := f.address(f.after(end)), index
+	if f.hasStamps {
+		stored = f.stamp(nil, at, sector, index)
+	}
+	if err := f.Write(at, stored); err != nil {
 		return err
 	}
 	return f.Write(sector, encodeWords(f.salt, uint64(end), uint64(len(index)), uint64(checksum(f.salt, index))))
@@ -86,6 +102,7 @@ func (f *logFile) rewrite(from, to int64) error {
 	if from <= firstRecord {
 		from = 0 // the label was part of that write
 	}
+	from, to = f.address(from), f.address(f.after(to))
 	p, err := readAt(f, from, to-from)
 	if err != nil {
 		return err
@@ -115,18 +132,22 @@ func (f *logFile) list(size int64) (listing, error) {
 	}
 	var end, length, sum uint64
 	if decodeWords(f.salt, pointer, &end, &length, &sum) && end <= uint64(size) && length <= uint64(size)-end {
-		index, err := readAt(f, int64(end), int64(length))
+		index, err := f.readStretch(f.after(int64(end)), int64(length))
 		if err != nil || uint64(checksum(f.salt, index)) == sum {
 			return listing{index: index, end: int64(end)}, err
 		}
 	}
-	whole, err := readAt(f, 0, size)
-	return scan(f.salt, whole, f.proven), err
+	stored, err := readAt(f, 0, size)
+	return f.scan(stored), err
 }
 
 // scan finds the records of a file. A flaw in the last write is a torn tail, which is dropped with all that comes after
-// it. Any earlier flaw had been synced, and is damage. So is one before proven.
-func scan(salt uint32, whole []byte, proven int64) listing {
+// it. Any earlier flaw had been synced, and is damage. So is one before the proven end, and one in a sector that is not sound.
+func (f *logFile) scan(stored []byte) listing {
+	salt, proven, whole := f.salt, f.proven, stored
+	if f.hasStamps {
+		whole = f.strip(slices.Clone(stored), 0)
+	}
 	type flaw struct {
 		offset int64
 		record *entry // nil if the frame itself is bad
@@ -135,7 +156,7 @@ func scan(salt uint32, whole []byte, proven int64) listing {
 	var entries []entry
 	found := listing{end: firstRecord, scanned: true}
 	for offset, inGap := int64(firstRecord), false; offset+frameSize <= int64(len(whole)); {
-		f, ok := decodeFrame(salt, whole[offset:], offset)
+		next, ok := decodeFrame(salt, whole[offset:], offset)
 		if !ok {
 			if !inGap {
 				flaws = append(flaws, flaw{offset, nil})
@@ -143,20 +164,27 @@ func scan(salt uint32, whole []byte, proven int64) listing {
 			offset, inGap = offset+1, true
 			continue
 		}
-		if _, ok := f.record(whole[offset:], Whole); !ok {
-			flaws = append(flaws, flaw{offset, &f.entry})
+		if _, ok := next.record(whole[offset:], Whole); !ok {
+			flaws = append(flaws, flaw{offset, &next.entry})
 		}
-		entries, found.lastWrite = append(entries, f.entry), min(offset, max(found.lastWrite, int64(f.batch)))
-		offset, inGap = offset+f.size(), false
+		entries, found.lastWrite = append(entries, next.entry), min(offset, max(found.lastWrite, int64(next.batch)))
+		if offset, inGap = offset+next.size(), false; next.endsWrite {
+			offset = f.after(offset)
+		}
 		found.end = offset
 	}
-	if found.end < proven && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.offset == found.end }) { // the file is cut short
+	if !slices.ContainsFunc(flaws, func(other flaw) bool { return other.offset == found.end }) { // the file may be cut short
 		flaws = append(flaws, flaw{found.end, nil})
 	}
 	found.lastWrite = max(found.lastWrite, proven)
 	for _, flaw := range flaws {
+		length := int64(frameSize)
+		if flaw.record != nil {
+			length = flaw.record.size()
+		}
 		switch {
-		case flaw.offset >= found.lastWrite:
+		case flaw.offset > found.end: // It follows the tear.
+		case flaw.offset >= found.lastWrite && (f.sound(stored, flaw.offset, length, f.stamped) || !RuleProveSyncs.Kept()):
 			found.end = min(found.end, flaw.offset)
 		case flaw.record != nil:
 			found.damaged = append(found.damaged, *flaw.record)

@@ -10,7 +10,7 @@ import (
 
 // A volume's folder holds an identity file, a proof file and numbered log files. A log file is laid out as:
 //
-//	sector 0   its label: a place in the log's order, and a random salt. In a file that is free, it says so
+//	sector 0   its label: a place in the log's order, and a random salt. In a file that is free, it says so. Both say how far it is stamped
 //	sector 1   where its index is, once it has one
 //	then       records, each a frame, a header and a payload
 //	then       the index: an entry for each record
@@ -21,8 +21,10 @@ const (
 	// Version 2 has the layout of 1. It keeps the volume from the releases that would replay it into a restored backup.
 	lifeVersion = 2
 	// Version 3 adds the proof file. A folder gets it only from KeepProof.
-	proofVersion  = 3
-	formatVersion = proofVersion
+	proofVersion = 3
+	// Version 4 may have files with stamps, which stamp.go describes. A folder gets it only from KeepStamps.
+	stampVersion  = 4
+	formatVersion = stampVersion
 
 	sector      = 512
 	firstRecord = 2 * sector
@@ -112,10 +114,14 @@ type frame struct {
 	// batch is the offset at which the record's write began. All that lies before it had been synced by then.
 	batch                 uint32
 	headerSum, payloadSum uint32
+	// endsWrite, in a stamped file, means that the next record begins with the next sector.
+	endsWrite bool
 }
 
 func (f frame) put(salt uint32, p []byte) {
-	f.entry.put(p)
+	if f.entry.put(p); f.endsWrite {
+		p[1] = 1
+	}
 	order.PutUint32(p[entrySize:], f.batch)
 	order.PutUint32(p[entrySize+4:], f.headerSum)
 	order.PutUint32(p[entrySize+8:], f.payloadSum)
@@ -128,7 +134,7 @@ func decodeFrame(salt uint32, p []byte, offset int64) (f frame, ok bool) {
 		return f, false
 	}
 	f.entry, ok = decodeEntry(p)
-	f.batch = order.Uint32(p[entrySize:])
+	f.batch, f.endsWrite = order.Uint32(p[entrySize:]), p[1] == 1
 	f.headerSum, f.payloadSum = order.Uint32(p[entrySize+4:]), order.Uint32(p[entrySize+8:])
 	return f, ok && order.Uint32(p[entrySize+12:]) == checksum(salt, p[:entrySize+12])
 }

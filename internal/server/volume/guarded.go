@@ -237,6 +237,10 @@ func (f guardedFile) Resize(size int64) error {
 	return f.change(func() error { return f.realFile.Resize(size) })
 }
 
+func (f guardedFile) Fill(from, to int64, sector []byte) error {
+	return f.change(func() error { return f.realFile.Fill(from, to, sector) })
+}
+
 // change returns only once the change is in a file that has its name.
 func (f guardedFile) change(apply func() error) error {
 	f.dir.writes.RLock()

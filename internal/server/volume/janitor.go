@@ -75,10 +75,16 @@ func (v *Volume) nextChore() func() error {
 		return v.removeSpare
 	case sparsest != nil && sparsest.density() <= v.worthCopying():
 		return func() error { return v.copyForward(sparsest) }
-	case len(v.free) == 0 && footprint+v.fileSize <= v.limit && (v.active == nil || v.active.end+int64(len(v.active.index)) >= v.fileSize/2):
+	case len(v.free) > 0 && v.needsStamps(v.free[len(v.free)-1]):
+		return v.stampSpare
+	case len(v.free) == 0 && footprint+v.fileSize <= v.limit && v.wantsSpare():
 		return func() error { return v.addSpare(v.worthZeroing()) }
 	}
 	return nil
+}
+
+func (v *Volume) wantsSpare() bool {
+	return v.active == nil || v.active.end+int64(len(v.active.index)) >= v.fileSize/2 || v.lacksStamps(v.active)
 }
 
 // From streamingWrite on, a write is better off growing its file than sharing the disk with as many zeros. On a disk that
@@ -146,12 +152,17 @@ func (v *Volume) recycleAll(files []*logFile) (failure error) {
 // that the proof does not count. If the disk has no room for the label, the file is removed.
 func (v *Volume) recycle(file *logFile) error {
 	spare := file.slot
+	oversized := spare.size > v.fileSize+v.fileSize/8
+	if oversized {
+		spare.stamped = min(spare.stamped, v.fileSize/sector*sector)
+	}
+	spare.stamped = min(spare.stamped, spare.size/sector*sector) // Damage may have cut the file short.
 	v.mu.Unlock()
 	err := labelFree(spare)
 	removed := noSpace(err)
 	if removed {
 		err = v.remove(spare)
-	} else if err == nil && spare.size > v.fileSize+v.fileSize/8 {
+	} else if err == nil && oversized {
 		spare.size = v.fileSize
 		err = spare.Resize(spare.size)
 	}
@@ -167,9 +178,7 @@ func (v *Volume) recycle(file *logFile) error {
 }
 
 func (v *Volume) removeSpare() error {
-	last := len(v.free) - 1
-	spare := v.free[last]
-	v.free = v.free[:last]
+	spare := v.takeSpare()
 	v.mu.Unlock()
 	defer v.mu.Lock()
 	return v.remove(spare)

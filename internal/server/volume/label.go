@@ -13,9 +13,26 @@ const (
 	labelledMagic = 0x6c62616c6c6f6873 // "shollabl"
 )
 
+// stampedAt is where a free file's label says how far the file is stamped. Earlier releases leave zeros there, and do not look.
+const stampedAt = sector / 2
+
 // labelFree also wipes the place of the index.
-func labelFree(file File) error {
-	return file.Write(0, append(encodeWords(0, freeMagic), make([]byte, sector)...))
+func labelFree(spare slot) error {
+	p := append(encodeWords(0, freeMagic), make([]byte, sector)...)
+	if spare.stamped > 0 {
+		copy(p[stampedAt:sector], encodeWords(0, uint64(spare.stamped)))
+	}
+	return spare.Write(0, p)
+}
+
+// label returns the first two sectors of a file that comes into use. Above the salt of a stamped one is one more than the
+// number of its stamped sectors.
+func (f *logFile) label() []byte {
+	word := uint64(f.salt)
+	if f.hasStamps {
+		word |= uint64(f.stamped/sector+1) << 32
+	}
+	return append(encodeWords(0, f.sequence, word), make([]byte, sector)...)
 }
 
 func hasMagic(p []byte, want uint64) bool {
@@ -35,13 +52,21 @@ func (v *Volume) loadLabels(numbers []uint32, labelled bool) (unlabelled []uint3
 		if err := errors.Join(sizeErr, err); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		var sequence, salt uint64
+		var sequence, salt, stamped uint64
 		if decodeWords(0, label, &sequence, &salt) {
-			v.files[number] = &logFile{slot: slot{file, number, size}, sequence: sequence, salt: uint32(salt)}
+			used := &logFile{slot: slot{file, number, size, 0}, sequence: sequence, salt: uint32(salt)}
+			if sectors := int64(salt >> 32); sectors > 0 {
+				used.layout, used.stamped = v.stampedLayout(number), (sectors-1)*sector
+			}
+			v.files[number] = used
 			v.nextSequence = max(v.nextSequence, sequence+1)
 			continue
 		}
-		if v.free = append(v.free, slot{file, number, size}); hasMagic(label, freeMagic) {
+		free := hasMagic(label, freeMagic)
+		if !free || !decodeWords(0, label[stampedAt:], &stamped) || stamped > uint64(size) {
+			stamped = 0
+		}
+		if v.free = append(v.free, slot{file, number, size, int64(stamped)}); free {
 			continue
 		}
 		if labelled && allZero(label) { // which is right only in a file that was being made

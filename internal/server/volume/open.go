@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
@@ -43,8 +44,9 @@ func Open(o Options) (*Volume, error) {
 		cluster: o.Cluster, disk: o.Disk, lock: lock, random: o.Random, log: o.Log, allowed: o.Limit, sizes: sizesFor(o.Limit),
 		commits: make(chan struct{}), chores: make(chan struct{}, 1), failed: make(chan struct{}), damageFound: make(chan struct{}, 1),
 		streams: map[StreamID]*stream{}, files: map[uint32]*logFile{},
-		prover: prover{outdated: make(chan struct{}, 1), storing: make(chan struct{}, 1)},
+		prover: prover{outdated: make(chan struct{}, 1), storing: make(chan struct{}, 1), timer: time.NewTimer(followWithin)},
 	}
+	v.prover.timer.Stop()
 	v.written.L = &v.mu
 	if err := v.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("journal folder %s: %w", o.Disk, err), v.Close())

@@ -9,8 +9,8 @@ import (
 
 // Damage at the end of a log looks like a write that a crash has torn, and a log file that is gone looks like one that was
 // freed. The proof tells them apart: it is one sector, in a file of its own, that says which log files are in use and how far
-// they had been synced. It is written just after a sync, and no answer waits for it. So it never claims what a crash can
-// tear, and it may lack the last few milliseconds.
+// they had been synced. It is written after a sync, so it never claims what a crash can tear. An answer waits for it unless
+// stamps vouch for the write.
 const (
 	proofFile  = "proof"
 	proofMagic = 0x666f7270_6c6f6873 // "sholprof"
@@ -20,7 +20,9 @@ const (
 
 var (
 	// RuleProveSyncs keeps damage to the last acknowledged writes from passing for a torn tail.
-	RuleProveSyncs = rule.Declare("a flaw in a log file before the end that the proof gives is damage")
+	RuleProveSyncs = rule.Declare("a flaw in a log file is damage if the proof or a stamp shows that no crash has made it")
+	// RuleProveUnstamped covers what stamps cannot: a file that vanishes whole, and sectors that a crash may leave unsound.
+	RuleProveUnstamped = rule.Declare("an answer waits for a proof, unless its write lies in the stamped part of a file that the proof names")
 	// RuleProveFiles keeps a log file that is missing, empty or out of date from passing for a free one.
 	RuleProveFiles = rule.Declare("a log file that the proof counts and the folder lacks is a loss")
 	// RuleProveBeforeFreeing keeps a crash from leaving a proof that counts a free file.

@@ -1,20 +1,23 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"time"
 )
 
-// prover is the state of the goroutine that keeps the proof up to date. Until a proof covers a write, damage to that would pass
-// for a torn write. So nobody learns that it is durable before then, though the next write goes on meanwhile.
+// prover is the state of the goroutine that keeps the proof up to date. Until a proof or stamps cover a write, damage to that
+// would pass for a torn write. So nobody learns that it is durable before then, though the next write goes on meanwhile.
 type prover struct {
 	outdated chan struct{} // wakes it
+	timer    *time.Timer   // wakes it later
 
 	// Volume.mu guards these.
-	wanted  bool                   // the folder has, or is to get, a proof
-	freeing [recycledAtOnce]uint64 // as in proof
+	wanted    uint64                 // the version that the folder has or is to get, or zero if that keeps no proof
+	following bool                   // a timer is about to wake it
+	freeing   [recycledAtOnce]uint64 // as in proof
 	// Of the changes that Volume.synced counts, the first so many need a proof, and have one.
 	owed, proven uint64
 	// shown has the proven state of each stream whose durable one is later. It is nil until the goroutine runs.
@@ -29,7 +32,7 @@ type prover struct {
 
 // wake has the proof brought up to date, if the folder keeps one. The caller holds Volume.mu.
 func (p *prover) wake() {
-	if !p.wanted {
+	if p.wanted == 0 {
 		return
 	}
 	select {
@@ -38,12 +41,29 @@ func (p *prover) wake() {
 	}
 }
 
+// followWithin is how long the proof may lag behind writes that stamps vouch for. Meanwhile a sector that loses a synced write,
+// and reads as before, would pass for a torn one.
+const followWithin = 50 * time.Millisecond
+
+// follow is wake for a proof that nobody waits for. The caller holds Volume.mu.
+func (p *prover) follow() {
+	if !p.following {
+		p.following = true
+		p.timer.Reset(followWithin)
+	}
+}
+
+// names reports whether the stored proof counts a file that is in use. The caller holds Volume.mu.
+func (p *prover) names(file *logFile) bool { return file.firstOwed != 0 && file.firstOwed <= p.proven }
+
 // KeepProof gives the folder a proof file, and the version that promises one. It does not wait.
-func (v *Volume) KeepProof() {
+func (v *Volume) KeepProof() { v.raise(proofVersion) }
+
+func (v *Volume) raise(version uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !v.prover.wanted {
-		v.prover.wanted = true
+	if v.prover.wanted < version {
+		v.prover.wanted = version
 		v.prover.wake()
 	}
 }
@@ -68,7 +88,8 @@ func (v *Volume) loadProof() (_ proof, err error) {
 		file.proven = found.end(file)
 	}
 	v.nextSequence = max(v.nextSequence, found.next) // The newest files may be free, and no new one must pass for an old one.
-	v.KeepProof()
+	v.stamping = v.version >= stampVersion
+	v.raise(v.version)
 	return found, nil
 }
 
@@ -79,7 +100,7 @@ func (v *Volume) giveUp(files []*logFile) error {
 	for i, file := range files {
 		v.prover.freeing[i] = file.sequence + 1
 	}
-	if !v.prover.wanted || !RuleProveBeforeFreeing.Kept() {
+	if v.prover.wanted == 0 || !RuleProveBeforeFreeing.Kept() {
 		return nil
 	}
 	v.mu.Unlock()
@@ -93,6 +114,7 @@ func (v *Volume) runProver() {
 		select {
 		case <-v.failed:
 		case <-v.prover.outdated:
+		case <-v.prover.timer.C:
 		}
 		if v.prove() != nil {
 			return
@@ -104,6 +126,8 @@ func (v *Volume) runProver() {
 func (v *Volume) prove() error {
 	p := &v.prover
 	v.mu.Lock()
+	p.following = false
+	p.timer.Stop()
 	synced, states := v.synced, make(map[*stream]State, len(p.shown))
 	for s := range p.shown {
 		states[s] = s.durable
@@ -132,24 +156,26 @@ func (v *Volume) prove() error {
 }
 
 // owe notes a change that has been synced, and is about to be applied, as the last of so many. The caller holds Volume.mu.
-func (p *prover) owe(s *stream, changes uint64) {
-	if p.wake(); !p.wanted || p.shown == nil {
+func (p *prover) owe(file *logFile, s *stream, changes uint64) {
+	if p.wake(); p.wanted == 0 || p.shown == nil {
 		return
 	}
+	file.firstOwed = cmp.Or(file.firstOwed, changes)
 	if _, lags := p.shown[s]; !lags {
 		p.shown[s] = s.durable
 	}
 	s.changed, p.owed = changes, changes
 }
 
-// storeProof writes the proof. After the first it raises the folder's version. The first can wait for a disk with room.
+// storeProof writes the proof. Then it raises the folder's version, if need be. The first can wait for a disk with room.
 func (v *Volume) storeProof() error {
 	v.prover.storing <- struct{}{}
 	defer func() { <-v.prover.storing }()
 	v.mu.Lock()
 	current := proof{next: v.nextSequence, freeing: v.prover.freeing}.counting(v.files)
+	wanted := v.prover.wanted
 	v.mu.Unlock()
-	if err := v.writeProof(current.encode()); err != nil || v.version == proofVersion {
+	if err := v.writeProof(current.encode()); err != nil || v.version >= wanted {
 		if noSpace(err) && v.version < proofVersion {
 			return nil
 		}
@@ -159,7 +185,14 @@ func (v *Volume) storeProof() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(v.storeIdentity(identity, proofVersion), identity.Close())
+	if err := errors.Join(v.storeIdentity(identity, wanted), identity.Close()); err != nil || wanted < stampVersion {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.stamping = true
+	v.wakeJanitor()
+	return nil
 }
 
 func (v *Volume) writeProof(encoded []byte) error {

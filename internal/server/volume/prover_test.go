@@ -122,14 +122,14 @@ func TestNoLogFileIsLostUnseen(t *testing.T) {
 
 // falseLosses cuts the power again and again while files of every age are created, freed and reused. It returns how often
 // the volume then reported damage.
-func falseLosses(t *testing.T, seed uint64) (reported int) {
+func falseLosses(t *testing.T, seed uint64, opened func(*Volume)) (reported int) {
 	inMemory(t, seed, func(t *testing.T, disk *simdisk.Disk) {
 		random := ident.SeededRandom(seed)
 		disk.SetLatency(time.Millisecond)
 		sawOlder := false
 		for range 150 {
 			v := open(t, disk)
-			if v.KeepProof(); v.Stats().Damaged > 0 {
+			if opened(v); v.Stats().Damaged > 0 {
 				reported++
 			}
 			cut := time.AfterFunc(time.Duration(random.IntN(20000))*time.Microsecond, disk.Crash)
@@ -161,12 +161,12 @@ func falseLosses(t *testing.T, seed uint64) (reported int) {
 
 func TestNoCrashWhileFilesComeAndGoIsALoss(t *testing.T) {
 	for seed := range uint64(4) {
-		if reported := falseLosses(t, seed); reported > 0 {
+		if reported := falseLosses(t, seed, (*Volume).KeepProof); reported > 0 {
 			t.Errorf("seed %d: %d power cuts were reported as damage", seed, reported)
 		}
 	}
 	defer RuleProveBeforeFreeing.Omit()()
-	if falseLosses(t, 0) == 0 {
+	if falseLosses(t, 0, (*Volume).KeepProof) == 0 {
 		t.Error("nothing went wrong without the rule")
 	}
 }

@@ -114,6 +114,7 @@ type Volume struct {
 	backlogged   float64 // and of whether a write ends with more to write
 	stats        Stats
 	readErrors   int
+	stamping     bool // the folder's version allows stamps, so each file that comes into use gets them
 	lostUnknown  bool // opening has met damage that may have held anything
 }
 

@@ -131,7 +131,7 @@ func TestRealFolderKeepsStreamsAndIdentity(t *testing.T) {
 	refused(foreign, "another cluster")
 	identity := filepath.Join(string(dir), identityFile)
 	check(t, os.WriteFile(identity, encodeWords(0, identityMagic, formatVersion+1, 7, 1), 0o600))
-	refused(options(dir), "format version 4")
+	refused(options(dir), "format version 5")
 	check(t, os.Remove(identity))
 	refused(options(dir), "missing or damaged")
 	check(t, os.RemoveAll(string(dir)))

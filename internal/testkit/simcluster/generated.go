@@ -44,11 +44,13 @@ func Generate(p []byte, key uint64, offset int64) {
 	}
 }
 
-// extent holds the bytes from offset to end. They are those of literal, or if that is nil of key's stream, from skip on.
+// extent holds the bytes from offset to end. They are those of literal, or of stamped, or if both are nil of key's stream,
+// from skip on.
 type extent struct {
 	offset, end, skip int64
 	key               uint64
 	literal           []byte
+	stamped           *stampedSectors
 }
 
 // extents are in order, and do not overlap.
@@ -115,6 +117,8 @@ func (x extents) read(p []byte, offset int64) {
 		e = e.within(offset, offset+int64(len(p)))
 		if into := p[e.offset-offset : e.end-offset]; e.literal != nil {
 			copy(into, e.literal[e.skip:])
+		} else if e.stamped != nil {
+			e.stamped.read(into, e.skip)
 		} else {
 			Generate(into, e.key, e.skip)
 		}
@@ -171,7 +175,7 @@ func (f condensedFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f condensedFile) Write(offset int64, parts ...[]byte) error {
-	written := condense(offset, parts...)
+	written := condenseWrite(offset, parts)
 	if len(written) == 0 {
 		return f.File.Write(offset)
 	}
@@ -189,6 +193,19 @@ func (f condensedFile) Resize(size int64) error {
 		f.change(size, 1<<62, nil)
 	}
 	return err
+}
+
+func (f condensedFile) Fill(from, to int64, sector []byte) error {
+	if err := f.File.Write(to); err != nil {
+		return err
+	}
+	var filled extents
+	shared := bytes.Repeat(sector, leastObject/len(sector))
+	for at := from; at < to; at += leastObject {
+		filled = append(filled, extent{offset: at, end: min(to, at+leastObject), literal: shared})
+	}
+	f.change(from, to, filled)
+	return nil
 }
 
 func (c *contents) change(offset, end int64, others extents) {

@@ -6,6 +6,19 @@ import (
 	"testing"
 )
 
+func TestStampsDoNotKeepAWriteFromBeingCondensed(t *testing.T) {
+	const sectors = 100
+	plain := make([]byte, sectors*sectorRoom)
+	Generate(plain, 7, 0)
+	stored := make([]byte, sectors*sector)
+	(&stampedSectors{condense(0, plain), 9}).read(stored, 0)
+	stored[0]++ // A label has no stamp.
+	held, got := condenseWrite(0, [][]byte{stored}), make([]byte, len(stored)-100)
+	if held.read(got, 100); !bytes.Equal(got, stored[100:]) || len(held) > 4 || len(held[len(held)-1].stamped.bodies) > 3 {
+		t.Errorf("the write takes %d extents, and reads back: %v", len(held), bytes.Equal(got, stored[100:]))
+	}
+}
+
 func TestCondensedBytesReadBackExactly(t *testing.T) {
 	const size = 1 << 16
 	random := rand.New(rand.NewPCG(1, 1))

@@ -30,6 +30,7 @@ type File = interface {
 	io.Closer
 	Write(offset int64, parts ...[]byte) error
 	Resize(size int64) error
+	Fill(from, to int64, sector []byte) error
 	Size() (int64, error)
 }
 
@@ -52,6 +53,8 @@ type Disk struct {
 type contents struct {
 	size  int64
 	pages map[int64]*[pageSize]byte
+	// filler is the page that Fill has last shared out. Like a hole, it does not count as written.
+	filler *[pageSize]byte
 }
 
 func newContents() *contents { return &contents{pages: map[int64]*[pageSize]byte{}} }
@@ -168,7 +171,7 @@ func (d *Disk) Rollback(to Snapshot) {
 func cloneFiles(files map[string]*contents) map[string]*contents {
 	clone := make(map[string]*contents, len(files))
 	for name, data := range files {
-		clone[name] = &contents{data.size, maps.Clone(data.pages)}
+		clone[name] = &contents{data.size, maps.Clone(data.pages), data.filler}
 	}
 	return clone
 }
@@ -179,7 +182,7 @@ func (d *Disk) FlipBit() bool {
 	defer d.mu.Unlock()
 	var written []*contents
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
-		if data := d.files[name]; name != "identity" && len(data.pages) > 0 {
+		if data := d.files[name]; name != "identity" && len(data.written()) > 0 {
 			written = append(written, data)
 		}
 	}
@@ -187,7 +190,8 @@ func (d *Disk) FlipBit() bool {
 		return false
 	}
 	data := written[d.random.IntN(len(written))]
-	page := slices.Sorted(maps.Keys(data.pages))[d.random.IntN(len(data.pages))]
+	pages := data.written()
+	page := pages[d.random.IntN(len(pages))]
 	data.flip(min(page*pageSize+d.random.Int64N(pageSize), data.size-1), d.random.IntN(8))
 	return true
 }
@@ -202,8 +206,16 @@ func (d *Disk) damage(containing []byte, offset int) (files int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, data := range d.files {
-		if at := bytes.Index(data.whole(), containing); at >= 0 {
-			data.flip(int64(at+offset), 0)
+		whole := data.whole()
+		if at := bytes.Index(whole, containing); at >= 0 {
+			if at += offset; offset < 0 && at%sector == sector-1 { // That may be a stamp, so the byte before that goes too.
+				data.flip(int64(at-stampSize), 0)
+			}
+			data.flip(int64(at), 0)
+			files++
+		} else if at := bytes.Index(withoutStamps(whole), containing); at >= 0 {
+			at += offset
+			data.flip(int64(at+at/(sector-stampSize)*stampSize), 0)
 			files++
 		}
 	}
@@ -350,6 +362,23 @@ func (f openFile) Resize(size int64) error {
 	})
 }
 
+func (f openFile) Fill(from, to int64, sector []byte) error {
+	return f.use(func() error {
+		if err := f.refusal(to); err != nil {
+			return err
+		}
+		f.data.filler = (*[pageSize]byte)(bytes.Repeat(sector, pageSize/len(sector)))
+		for ; from < to; from = from/pageSize*pageSize + pageSize {
+			if next := min(to, from/pageSize*pageSize+pageSize); next-from == pageSize {
+				f.data.pages[from/pageSize], f.data.size = f.data.filler, max(f.data.size, next)
+			} else {
+				f.data.write(from, f.data.filler[:next-from])
+			}
+		}
+		return nil
+	})
+}
+
 func (f openFile) Size() (size int64, err error) {
 	err = f.use(func() error {
 		size = f.data.size
@@ -359,6 +388,11 @@ func (f openFile) Size() (size int64, err error) {
 }
 
 func (openFile) Close() error { return nil }
+
+// written returns the numbers of the pages that are neither holes nor filler, in order.
+func (c *contents) written() []int64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.pages)), func(page int64) bool { return c.pages[page] == c.filler })
+}
 
 func (c *contents) whole() []byte {
 	p := make([]byte, c.size)

@@ -43,6 +43,20 @@ func OnlyProbes(parts [][]byte) bool {
 	if len(parts) != 1 || len(parts[0]) < frameSize {
 		return false
 	}
-	p, isSet := parts[0], func(b byte) bool { return b != 0 }
-	return p[0] == kindData && !slices.ContainsFunc(p[posFrom:posTo], isSet) && !slices.ContainsFunc(p[frameSize:], isSet)
+	isSet := func(b byte) bool { return b != 0 }
+	isProbe := func(p []byte) bool {
+		return len(p) >= frameSize && p[0] == kindData && !slices.ContainsFunc(p[posFrom:posTo], isSet) && !slices.ContainsFunc(p[frameSize:], isSet)
+	}
+	return isProbe(parts[0]) || isProbe(withoutStamps(parts[0]))
+}
+
+// stampSize is how many bytes at the end of each sector a volume may use for a stamp.
+const stampSize = 4
+
+// withoutStamps returns the other bytes of p, which begins with a sector.
+func withoutStamps(p []byte) (rest []byte) {
+	for whole := range slices.Chunk(p, sector) {
+		rest = append(rest, whole[:min(len(whole), sector-stampSize)]...)
+	}
+	return rest
 }
