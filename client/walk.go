@@ -1,6 +1,7 @@
 package client
 
 import (
+	"path"
 	"strings"
 	"syscall"
 
@@ -37,6 +38,8 @@ type walk struct {
 	*FS
 	symlinks int
 	inLink   bool // It is set while the names come from a link's target.
+	// paths, unless nil, gets the path of each inode that is passed.
+	paths map[ident.Ino]string
 }
 
 // placeOf resolves all of a path but its last name.
@@ -118,6 +121,8 @@ func (w *walk) follow(at place, follow bool) (target, error) {
 		t, err := w.lookup(at)
 		if err != nil || t.Ino == 0 {
 			return t, err
+		} else if w.paths != nil {
+			w.paths[t.Ino] = path.Join(w.paths[at.dir], at.name)
 		}
 		if t.Type != syscall.S_IFLNK || !follow && !at.wantDir {
 			if at.wantDir && t.Type != syscall.S_IFDIR {

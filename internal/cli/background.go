@@ -25,8 +25,8 @@ type backgroundClient struct {
 	credential *creds.Credential
 }
 
-// inBackground runs work as this process's user, and shows its progress meanwhile.
-func (r *reach) inBackground(cmd *cobra.Command, zone ident.Zone, progress func() string, work func(context.Context, backgroundClient) error) error {
+// asClient runs work as this process's user, until the credential expires.
+func (r *reach) asClient(ctx context.Context, cmd *cobra.Command, zone ident.Zone, work func(context.Context, backgroundClient) error) error {
 	credential, err := r.clientCredential(cmd)
 	if err != nil {
 		return err
@@ -35,26 +35,33 @@ func (r *reach) inBackground(cmd *cobra.Command, zone ident.Zone, progress func(
 	if err != nil {
 		return err
 	}
+	if ends := credential.Identity().Expires; ends != 0 { // From then on each file would fail with a bare EACCES.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(ends, 0), errors.New("the credential has expired, so ask for a new one"))
+		defer cancel()
+	}
+	client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: r.addrs, Credential: credential, Zone: zone, Background: true})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return work(ctx, backgroundClient{client, user, credential})
+}
+
+// inBackground is asClient that shows its progress meanwhile.
+func (r *reach) inBackground(cmd *cobra.Command, zone ident.Zone, progress func() string, work func(context.Context, backgroundClient) error) error {
 	return withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
-		if ends := credential.Identity().Expires; ends != 0 { // From then on each file would fail with a bare EACCES.
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(ends, 0), errors.New("the credential has expired, so ask for a new one"))
-			defer cancel()
-		}
 		show("reaching the cluster")
-		client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: r.addrs, Credential: credential, Zone: zone, Background: true})
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		showing, stop := context.WithCancel(ctx)
-		defer stop()
-		go func() {
-			for clock.Sleep(showing, redrawEvery) == nil {
-				show(progress())
-			}
-		}()
-		return work(ctx, backgroundClient{client, user, credential})
+		return r.asClient(ctx, cmd, zone, func(ctx context.Context, as backgroundClient) error {
+			showing, stop := context.WithCancel(ctx)
+			defer stop()
+			go func() {
+				for clock.Sleep(showing, redrawEvery) == nil {
+					show(progress())
+				}
+			}()
+			return work(ctx, as)
+		})
 	})
 }
 

@@ -24,6 +24,7 @@ var pathCommands = []struct{ name, script string }{
 	{"audit search", `shoal audit search --path "$P" | grep "$SHOT/tex/gone"`},
 	{"du", `shoal du "$P" | grep " 1  *$SHOT/tex$"`},
 	{"find", `shoal find "$P" | grep -x "$SHOT/tex/own"`},
+	{"watch", `$W/shoal watch "$P" --dir $W/d > $W/watched$N & until test -s $W/watched$N || ! kill -0 $!; do sleep 0.05; done; kill $!; wait $! && grep -x "ready  $SHOT/tex" $W/watched$N`},
 	{"export", `shoal export "$P" $W/out$N && test -e $W/out$N/own`},
 	{"import", `shoal import $W/in "$P" && rm $M$SHOT/tex/imported`},
 	{"clone", `shoal clone "$P" /copy$N && test -e $M/copy$N/own`},

@@ -59,7 +59,7 @@ func rootCommand() *cobra.Command {
 		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(),
 		warmCommand(), backupCommand(), immutableCommand(), restoreCommand(), salvageCommand(), importCommand(), exportCommand(),
 		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
-		snapshotCommand(), cloneCommand(), rmCommand(), duCommand(), findCommand(),
+		snapshotCommand(), cloneCommand(), rmCommand(), duCommand(), findCommand(), watchCommand(),
 		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentPreRunE = refuseAddresses

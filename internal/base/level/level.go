@@ -74,3 +74,6 @@ var ReplacedCredential = Gate{6, "replacing a mount's credential"}
 
 // StampedSectors lets a journal answer after one sync. Release 0.5.0 cannot open a folder that has them.
 var StampedSectors = Gate{6, "stamping the journals' sectors"}
+
+// Watching is a request that a node of 0.5.0 would refuse.
+var Watching = Gate{6, "watching for changes"}

@@ -34,6 +34,7 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "keep", "That the sender has the files open, which keeps only those that exist and are unlinked. It renews only its own locks."},
 	{"ReadOnly", "test-lock own-locks watch-locks", "Nothing. A lock is broken only if the owner itself finds its holder silent."},
 	{"ReadOnly", "report-jobs", "What it says of its programs, which is only shown, under its own name."},
+	{"ReadOnly", "watch await-watch", "That the user may read. The watch is the sender's own, and delays no change. One client can take all of a node's room for watches."},
 	{"ReadOnly", "space", "Nothing: however many ask, the shards are surveyed once a second."},
 	{"ReadOnly", "inquire", "The ticket is the sender's own. A withdrawal waits for room in the journal, as a change does."},
 	{"ReadOnly", "change",

@@ -19,7 +19,8 @@ type Name struct {
 	Raw  []byte `json:"path_bytes,omitempty" parquet:"path_bytes,optional"`
 }
 
-func nameOf(path string) Name {
+// NameOf keeps a path's exact bytes.
+func NameOf(path string) Name {
 	if utf8.ValidString(path) {
 		return Name{Path: path}
 	}
@@ -78,13 +79,16 @@ var typeNames = map[uint32]string{
 	syscall.S_IFCHR: "device", syscall.S_IFBLK: "device",
 }
 
+// TypeName returns the word for some S_IFMT bits.
+func TypeName(fileType uint32) string { return typeNames[fileType] }
+
 // Recorder makes records.
 type Recorder struct{ owners owners }
 
 // Record describes an entry.
 func (r *Recorder) Record(e *walk.Entry) Record {
 	return Record{
-		Name: nameOf(e.Path), Type: typeNames[e.Type()], Bytes: int64(e.Size), Allocated: int64(e.Allocated), Owner: r.owners.of(e.UID),
+		Name: NameOf(e.Path), Type: TypeName(e.Type()), Bytes: int64(e.Size), Allocated: int64(e.Allocated), Owner: r.owners.of(e.UID),
 		GID: e.GID, Mode: e.Mode &^ syscall.S_IFMT, Links: e.Nlink, Inode: uint64(e.Ino), Mtime: timeOf(e.Mtime), Ctime: timeOf(e.Ctime),
 	}
 }

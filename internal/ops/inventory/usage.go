@@ -94,7 +94,7 @@ func (u *Usage) totalOf(path string, uid uint32) *Total {
 	}
 	total := u.totals[account{path, uid}]
 	if total == nil {
-		if total = (&Total{Name: nameOf(path)}); u.ByUser {
+		if total = (&Total{Name: NameOf(path)}); u.ByUser {
 			total.Owner = new(u.owners.of(uid))
 		}
 		u.totals[account{path, uid}] = total

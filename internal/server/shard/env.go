@@ -64,6 +64,7 @@ func (o commitEnv) Staged(pos ident.Pos, headerBytes int, before namespace.Summa
 // Published tells the holders of a file's size of a record that has changed it.
 func (o commitEnv) Published(r *commit.Record) commit.Recall {
 	o.emptied = append(o.emptied, r.Emptied...)
+	notifier(o).notePublished(r)
 	if r.Announces.Ino == 0 || !RuleAnnounceSizes.Kept() {
 		return nil
 	}

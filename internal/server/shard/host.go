@@ -97,6 +97,7 @@ type Host struct {
 	serving       [ident.MaxShards]atomic.Pointer[owner]
 
 	stalledWrites atomic.Int64
+	watched       atomic.Int64 // It counts against mostWatched.
 
 	mu sync.Mutex
 	// assignments has, for each shard, the newest segment that this node has been given, while that one may serve.

@@ -62,6 +62,7 @@ type owner struct {
 	transactions transactions
 	accounting   accounting
 	treeJobs     treeJobs
+	watches      watches
 	liveness     clientLiveness
 	history      history
 	began        watermark.Mark // It is the watermark before this owner's first change.

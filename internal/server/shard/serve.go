@@ -43,6 +43,7 @@ func (h *Host) serveClients() {
 	handle(h, fsop.LeaseOwners, inodeShard, (*owner).leaseOwners)
 	serveRollCalls(h, inodeShard)
 	servePleas(h)
+	serveWatches(h)
 	handle(h, fsop.Store, inodeShard, storeImmutable)
 	handle(h, fsop.StoreChanges, inodeShard, storeChanges)
 	handle(h, fsop.Xattrs, inodeShard, (*owner).xattrs)

@@ -37,6 +37,15 @@ type Record struct {
 	shown   bool
 }
 
+// Keys yields the observable keys that the record writes.
+func (r *Record) Keys(yield func(string) bool) {
+	for _, written := range r.images {
+		if !yield(written.key) {
+			return
+		}
+	}
+}
+
 type image struct {
 	key   string
 	value []byte

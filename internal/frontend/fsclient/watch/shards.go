@@ -1,0 +1,89 @@
+package watch
+
+import (
+	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// RuleCompareAfterLoss makes up for the notes that an owner has forgotten.
+var RuleCompareAfterLoss = rule.Declare("a watcher lists its folders again after an owner has forgotten its watch")
+
+// shard is the part of a model that one owner answers for. Its readings are made one after another, so the answers come in order.
+// An inode is added to the watch before it is read, so whatever a reading misses is noted.
+type shard struct {
+	id       ident.Shard
+	followed map[ident.Ino][]*entry
+	token    uint64
+	// toTell has the inodes that are to be added or dropped, as followed says by then.
+	toTell map[ident.Ino]bool
+	toList map[*entry]bool
+	// due is set while the owner may have notes.
+	due bool
+	// These are set while such a call is in flight.
+	taking, listing, awaiting bool
+}
+
+type shards struct {
+	byID map[ident.Shard]*shard
+	// stirred has those that may have work.
+	stirred map[*shard]bool
+}
+
+func newShards() shards { return shards{map[ident.Shard]*shard{}, map[*shard]bool{}} }
+
+// add has an inode added to its shard's watch, and read.
+func (all shards) add(ino ident.Ino) *shard {
+	id := ino.Shard()
+	s := all.byID[id]
+	if s == nil {
+		s = &shard{id: id, followed: map[ident.Ino][]*entry{}, toTell: map[ident.Ino]bool{}, toList: map[*entry]bool{}}
+		all.byID[id] = s
+	}
+	s.toTell[ino], all.stirred[s] = true, true
+	return s
+}
+
+func (all shards) follow(e *entry) {
+	s := all.add(e.Ino)
+	s.followed[e.Ino] = append(s.followed[e.Ino], e)
+}
+
+func (all shards) unfollow(e *entry) {
+	s := all.byID[e.Ino.Shard()]
+	delete(s.toList, e)
+	if s.followed[e.Ino] = slices.DeleteFunc(s.followed[e.Ino], func(other *entry) bool { return other == e }); len(s.followed[e.Ino]) == 0 {
+		delete(s.followed, e.Ino)
+		s.toTell[e.Ino], all.stirred[s] = true, true
+	}
+}
+
+// takeRequest returns the next page of what the owner is to be told.
+func (s *shard) takeRequest() fsop.WatchRequest {
+	req := fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: s.id, Token: s.token}, End: len(s.followed) == 0}
+	for ino := range s.toTell {
+		if len(req.Add)+len(req.Drop) == fsop.MaxWatchPage {
+			break
+		}
+		if delete(s.toTell, ino); s.followed[ino] != nil {
+			req.Add = append(req.Add, ino)
+		} else {
+			req.Drop = append(req.Drop, ino)
+		}
+	}
+	s.due = false
+	return req
+}
+
+// beginAgain has everything added and read afresh.
+func (s *shard) beginAgain() {
+	s.token, s.due, s.toTell, s.toList = 0, false, map[ident.Ino]bool{}, map[*entry]bool{}
+	for ino, entries := range s.followed {
+		s.toTell[ino] = true
+		for _, e := range entries {
+			e.listed = e.listed && !RuleCompareAfterLoss.Kept()
+		}
+	}
+}

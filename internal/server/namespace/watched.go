@@ -1,0 +1,38 @@
+package namespace
+
+import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// SubjectOf returns the inode that a key holds, or the folder and the name. For any other key the inode is zero.
+func SubjectOf(key string) (_ ident.Ino, name string) {
+	switch key[0] {
+	case classInode:
+		return ident.Ino(number(key, 0)), ""
+	case classEntry:
+		return ident.Ino(number(key, 0)), entryName(key)
+	}
+	return 0, ""
+}
+
+// Watched returns nil if an inode does not exist. Like WatchedName it passes over intents and early records, since a watcher
+// hears of those when they show. So it never waits for a writer, nor makes one wait.
+func (v View) Watched(ino ident.Ino) (*fsop.Watched, error) {
+	node, found, err := getInode(v.Map, ino)
+	switch {
+	case !found || err != nil:
+		return nil, err
+	case node.IsDir():
+		return &fsop.Watched{Ino: ino, Project: node.Project, Folder: new(node.Attr)}, nil
+	}
+	return &fsop.Watched{
+		Ino: ino, Project: node.Project, Written: max(node.DataVersion, node.UndoneAt), Size: node.Size, Unfinished: node.Closer != 0 || node.Short,
+	}, nil
+}
+
+// WatchedName returns what a name stands for.
+func (v View) WatchedName(dir ident.Ino, name string) (fsop.Entry, error) {
+	entry, _, err := get[fsop.Entry](v.Map, entryKey(dir, name))
+	return entry, err
+}

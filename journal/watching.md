@@ -1,0 +1,30 @@
+# Hearing that a frame has arrived
+
+A tester, a model, rendered 48 frames on three mounts. inotify saw the 16 of its own mount, since FUSE has no way to pass on others' changes. The goal was a watcher that never misses the final state, reports a close within 1 s, and does not slow the writers.
+
+## Why it holds no leases
+
+The plan was to hold ordinary leases on the folders, and to list one again after each revocation. That needs no new message. We read the code with that in mind, and did not build it, for these reasons.
+
+| What leases would have done | Why |
+| --- | --- |
+| They would not have told of a close. | A close clears `Closer` in the inode's row. No reply shows that field, and the record revokes nothing, so that the rename which follows can be answered early. |
+| They would not have told of a file that is written in place. | That revokes only the file's own keys, so each file needs a lease. |
+| A paused watcher would have stopped each writer for 3 s. | A change waits for the holders of its leases. A watcher in a terminal is paused by one key. |
+| A running one would have slowed them too. | A change that revokes is never [answered early](early-answers.md). |
+| A busy folder would have been polled whole. | A key that keeps changing gets no lease, and a listing has no way to say what is new. |
+
+A ring of each shard's latest changes, with no state for each watcher, was the second idea. But a show's folders lie on all shards, so each watcher would get all of the cluster's changes, and a vendor would need a filter anyway.
+
+## What was built
+
+An owner keeps a set of inodes for each watcher, in memory only. When a record becomes visible, it notes which of those inodes and which names in them the record wrote. That goes by rows and not by operations, so it covers transactions, clones and any later kind of change. With no watcher on the shard it costs one comparison.
+The watcher has one long poll on each shard, which takes nothing. It then takes the notes, with the present state of each, and reports how that differs from its model. It adds an inode before it reads it, so whatever a reading misses is noted.
+
+- **Nothing is handed over or logged.** Each reply has a random token that the next request must repeat. A new owner, a lost reply, a repeated request, 30 s of silence and 65,536 notes all look the same, and have one cure: the watcher adds that shard's inodes again and compares. We first thought of a counter in place of the token, but a late copy of the first request could then clear the notes unseen.
+- **Notes are made when a record shows, not when it is logged.** Otherwise a watcher would have to wait for all pending records, and some other client's frozen lease would delay it by 3 s.
+- **The owner reads the rows raw.** An ordinary read of a file with an early record waits for it, and turns early answers off for 30 ms. A watcher needs no such care, since it hears again when the record shows.
+- **The watch is of a path.** The folders above the top are followed too, each for one name. So a shot that is moved away gives removals, and a render folder that is made again is found.
+- **A shard is asked at most ten times a second,** so a file that is written in 5,000 pieces gives a few events.
+
+Our first version went on reporting the known files of a folder that the user could no longer read. A test found that. Reporting them as removed would make a mirror delete them, so the model now stands still below such a folder, and is read again when it opens.
