@@ -15,9 +15,8 @@ import (
 
 const hostile = `<script src="x">&`
 
-// summaryWith is a minute's run that grows half-way, when tasks wait for stall instead of 100 ms.
-func summaryWith(t *testing.T, tasks int, stall time.Duration) *night.Summary {
-	t.Helper()
+// shareWith is a minute's run that grows half-way, when tasks wait for stall instead of 100 ms.
+func shareWith(tasks int, stall time.Duration) *night.Share {
 	record := &night.Record{Lane: night.Lane{Shares: 1, Processes: 1}, Targets: 2}
 	record.Verdict.Fail(referee.Lost, "%s is missing", hostile)
 	record.Verdict.Longest = referee.Call{Op: "open", Name: hostile, Took: stall}
@@ -37,7 +36,12 @@ func summaryWith(t *testing.T, tasks int, stall time.Duration) *night.Summary {
 		record.Tasks = append(record.Tasks, task)
 		share.Samples = append(share.Samples, night.Sample{At: task.Due, Membership: night.Membership{Nodes: 6 + 6*int(task.Due/(31*time.Second))}})
 	}
-	summary, err := night.Summarize([]*night.Share{share}, 0)
+	return share
+}
+
+func summaryWith(t *testing.T, tasks int, stall time.Duration) *night.Summary {
+	t.Helper()
+	summary, err := night.Summarize([]*night.Share{shareWith(tasks, stall)}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
