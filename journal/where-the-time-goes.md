@@ -8,3 +8,44 @@ One machine cannot hold the job at full size: 4,000 clients, 60 nodes, and frame
 2. Do the machines compute, send, use their disks or wait, and for what?
 3. In a resize, when have half of the machines finished, 90%, and the last? Why is that one last?
 4. With tasks back to back, what limits six nodes, and what limits sixty?
+
+## The method
+
+`internal/lab/bench/machines.sh` ran on 99 virtual machines: six day nodes of 8 cores, 54 night nodes on 18 machines of 4, 12 stores, 200 mounts on 25 machines, and 3,800 Go clients on 38.
+Each machine's traffic passes through a tunnel on its own processors. Zones are only names there, since any two machines are 2 to 4 ms apart. Just before the run, bare TCP let a day node send 292 MB/s and receive 374, both at once.
+
+`shoal bench record` samples each machine every second. Ten times a second it also times a bare round trip of 8 KiB to a day node, and a bare sync on the journal's disk. So the limits below are of the same machines in the same minutes.
+A node now adds up its calls' stages in `shoal_node_stage_seconds_total`. `shoal bench merge --records` makes the tables. Percentiles of single calls are read off coarse histograms.
+
+**The limit of a task** is what promise 1 allows if a write went straight to two zones: one round trip and one sync for each write, and one round trip for each of its 64 tiles. We count with the median bare times, which is strict.
+
+## The first table, on 57720707
+
+The mounts ran 6 tasks a second, with frames of 10 to 25 MB and 7.5 GiB of textures, and the Go clients 60 light ones. The cluster went 6 -> 60 -> 6 twice in 11 minutes. **Every gate held,** and the longest call took 1.8 s.
+
+It falls short of full size in three ways. The tree has 25,000 small files, not shards of millions. A window has 200 to 1,100 tasks, not 1,500. And by our mistake a task had half of its look-ups, a sixth of its modules and a quarter of its tiles, since the defaults followed the small machine that set the tree up.
+
+| | took | the limit | over it | half, 90% and the last of the machines | typical and slowest 1% | the machines were | the last were last because |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A steady task | 9.0 s, the mean | 3.3 s: 892 writes of 2.9 + 0.5 ms, and tiles | 2.7 | | 6.1 s, 31.5 s | Workers 18% computing, 79% idle. Day nodes 46% computing (half of it the tunnel), 40% of their links, disks busy 50% | They had more work. Every one of the slowest 1% wrote a frame in 8 KiB pieces, which is up to 3,050 writes, with a limit of 10.5 s |
+| One write | 9.0 ms, the mean | 3.4 ms | 2.6 | | 8.2 ms, 51 ms | waiting: 89% of the mounts' time is in writes, and 95% of a write's time on its node is its commit | Bare round trips have a p99 of 19 to 27 ms, and bare syncs 22 ms |
+| One read | 0.56 ms, the mean | | | | 61 µs, 9.6 ms | 7% of the mounts' time | A node had to fetch. All the run's calls over 0.6 s were such, but for one connection |
+| Growing, twice | 69 s, 64 s | 12 s: 287,000 handshakes at 3 ms on 72 cores | 5.5 | 68, 69, 69 s | a task 7.7 s, 42.5 s: **1.36 times steady** | Waiting for 60 s. Night machines were then 70% computing, and read 70 MB/s each to warm their caches | All waited for the clients' greetings; see below |
+| Shrinking, twice | 12 s, 11 s | 0.9 s: 2 GB unflushed over six links | 13 | 3.5, 7.4, 8.3 s | a task 6.4 s, 33.1 s: **1.03 times steady** | Day nodes as when steady. Night machines 16% computing | The last machine had lost 12% of its processors to its host. Handoffs paused for 21 ms, and 300 at the p99 |
+| Six nodes, tasks back to back | 11 to 12 tasks/s | 25: a node must send 71 MB for a task | 2.1 | | a write 17 ms, 95 ms | Day nodes 49% computing, at 63% of their links, sending 91 MB for a task | A bare round trip between day nodes rose to 7.8 ms, so the tunnels were queueing |
+| Sixty nodes, back to back | 16 tasks/s | 80: 200 mounts over a task's limit | 4.9 | 11.9, 12.1, 12.1 s to grow | a write 9.5 ms, 89 ms | Night machines 65% computing, day nodes 28% | Three nodes and a tunnel share a night machine's 4 cores |
+
+The light tasks of Go clients had a steady p99 of 0.98 s, and gave 1.84 times that growing and 1.58 shrinking. 12% of the bytes read crossed a zone. Nodes stored 1.24 times the bytes that the mounts wrote.
+
+## What it says
+
+**The machines mostly wait, and for one thing.** A write goes from the mount to the owner and from there to a replica, so it pays two round trips where the limit has one. At the node, the median commit took 6.7 ms, against 4.8 for a bare round trip between day nodes and a sync.
+So even a node that cost nothing would leave a write at 7.7 ms, which is 2.2 times the limit. On this network, work on processors can gain a seventh at most. Only fewer hops, shorter hops or fewer waited writes can gain more.
+An owner in the writer's zone makes one hop short in a real region, but these machines cannot show that. `--save-on-close` removes the waits, at the price of a weaker promise.
+
+**The tail is work, not luck.** The p99 of a task is the p99 of its number of writes. No machine had more than 3 of the 11 slowest tasks.
+
+**Growing waited a minute because of our load's layout.** A process makes at most 100 connections a second that no call waits for, and we had put 100 Go clients in each. They needed 72 s to greet 54 nodes, and the planner waits up to a minute for that. With the mounts alone, growing took 12 s.
+
+**Bursts of flushes hurt the journals.** A day node stored between 0 and 250 MB in a second, and what it stores also goes to its cache, on the journal's disk. The disks wrote 134 MB/s for about 60 of journal. One day node's syncs took 150 to 350 ms whenever its disk passed about 250 MB/s,
+and it was twice taken out of service, which doubled every write's time. Its disk was the slower one, since another took 640 MB/s without harm. One night node was taken out too, while it loaded its cache.
