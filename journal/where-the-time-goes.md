@@ -29,7 +29,7 @@ It falls short of full size in three ways. The tree has 25,000 small files, not 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | A steady task | 9.0 s, the mean | 3.3 s: 892 writes of 2.9 + 0.5 ms, and tiles | 2.7 | | 6.1 s, 31.5 s | Workers 18% computing, 79% idle. Day nodes 46% computing (half of it the tunnel), 40% of their links, disks busy 50% | They had more work. Every one of the slowest 1% wrote a frame in 8 KiB pieces, which is up to 3,050 writes, with a limit of 10.5 s |
 | One write | 9.0 ms, the mean | 3.4 ms | 2.6 | | 8.2 ms, 51 ms | waiting: 89% of the mounts' time is in writes, and 95% of a write's time on its node is its commit | Bare round trips have a p99 of 19 to 27 ms, and bare syncs 22 ms |
-| One read | 0.56 ms, the mean | | | | 61 µs, 9.6 ms | 7% of the mounts' time | A node had to fetch. All the run's calls over 0.6 s were such, but for one connection |
+| One read | 0.56 ms, the mean | | | | 61 µs, 9.6 ms | 7% of the mounts' time | A node had to fetch. Nearly all of each phase's slowest calls were such |
 | Growing, twice | 69 s, 64 s | 12 s: 287,000 handshakes at 3 ms on 72 cores | 5.5 | 68, 69, 69 s | a task 7.7 s, 42.5 s: **1.36 times steady** | Waiting for 60 s. Night machines were then 70% computing, and read 70 MB/s each to warm their caches | All waited for the clients' greetings; see below |
 | Shrinking, twice | 12 s, 11 s | 0.9 s: 2 GB unflushed over six links | 13 | 3.5, 7.4, 8.3 s | a task 6.4 s, 33.1 s: **1.03 times steady** | Day nodes as when steady. Night machines 16% computing | The last machine had lost 12% of its processors to its host. Handoffs paused for 21 ms, and 300 at the p99 |
 | Six nodes, tasks back to back | 11 to 12 tasks/s | 25: a node must send 71 MB for a task | 2.1 | | a write 17 ms, 95 ms | Day nodes 49% computing, at 63% of their links, sending 91 MB for a task | A bare round trip between day nodes rose to 7.8 ms, so the tunnels were queueing |
