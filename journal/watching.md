@@ -28,3 +28,8 @@ The watcher has one long poll on each shard, which takes nothing. It then takes 
 - **A shard is asked at most ten times a second,** so a file that is written in 5,000 pieces gives a few events.
 
 Our first version went on reporting the known files of a folder that the user could no longer read. A test found that. Reporting them as removed would make a mirror delete them, so the model now stands still below such a folder, and is read again when it opens.
+
+## Figures
+
+Three jobs on two mounts wrote 1,217 frames of about 1 MB in 150 s, beside one recursive watcher. The cluster grew from three nodes to six, lost one and shrank again. All shared three cores of a machine whose load was 100 to 200, and this is one run.
+Each frame had one `close`, and none came before its writer's. The median came 57 ms after it, the p99 113 ms and the last 230 ms. No writer stalled at the crash, so that node probably owned none of these files. A failover adds its 3 s to a watcher as it does to a writer.

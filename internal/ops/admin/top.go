@@ -25,14 +25,19 @@ func (c *Cluster) Top(ctx context.Context, window time.Duration) (*Top, error) {
 	if err != nil {
 		return nil, err
 	}
-	counting, cancel := context.WithTimeout(ctx, window+findTimeout)
+	return c.Observe(ctx, status, control.Window{Length: window})
+}
+
+// Observe is Top for the nodes of a status.
+func (c *Cluster) Observe(ctx context.Context, status *Status, window control.Window) (*Top, error) {
+	counting, cancel := context.WithTimeout(ctx, window.Length+findTimeout)
 	defer cancel()
 	counted := make([]*control.Activity, len(status.Nodes))
 	var calls sync.WaitGroup
 	for i, n := range status.Nodes {
 		if n.Addr != "" {
 			calls.Go(func() {
-				counted[i], _ = control.Reach(counting, control.Observe, c.Client, n.Addr, &control.Window{Length: window}) // the silent are left out
+				counted[i], _ = control.Reach(counting, control.Observe, c.Client, n.Addr, &window) // the silent are left out
 			})
 		}
 	}
@@ -47,8 +52,7 @@ func (c *Cluster) Top(ctx context.Context, window time.Duration) (*Top, error) {
 		top.Nodes, top.Jobs = append(top.Nodes, status.Nodes[i]), append(top.Jobs, activity.Jobs...)
 		for _, client := range activity.Clients {
 			caller := wire.Caller{Name: client.Name, Credential: client.Credential}
-			sum := clients[caller]
-			client.Calls, client.BytesIn, client.BytesOut = client.Calls+sum.Calls, client.BytesIn+sum.BytesIn, client.BytesOut+sum.BytesOut
+			client.Add(new(clients[caller]))
 			clients[caller] = client
 		}
 		for _, folder := range activity.Folders {

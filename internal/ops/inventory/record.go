@@ -41,10 +41,11 @@ type Owner struct {
 	User string `json:"user" parquet:"user,dict"`
 }
 
-// owners remembers the names of users.
-type owners struct{ names map[uint32]string }
+// Owners remembers the names of users.
+type Owners struct{ names map[uint32]string }
 
-func (o *owners) of(uid uint32) Owner {
+// Of describes a user.
+func (o *Owners) Of(uid uint32) Owner {
 	name, known := o.names[uid]
 	if !known {
 		name = strconv.FormatUint(uint64(uid), 10)
@@ -83,12 +84,12 @@ var typeNames = map[uint32]string{
 func TypeName(fileType uint32) string { return typeNames[fileType] }
 
 // Recorder makes records.
-type Recorder struct{ owners owners }
+type Recorder struct{ owners Owners }
 
 // Record describes an entry.
 func (r *Recorder) Record(e *walk.Entry) Record {
 	return Record{
-		Name: NameOf(e.Path), Type: TypeName(e.Type()), Bytes: int64(e.Size), Allocated: int64(e.Allocated), Owner: r.owners.of(e.UID),
+		Name: NameOf(e.Path), Type: TypeName(e.Type()), Bytes: int64(e.Size), Allocated: int64(e.Allocated), Owner: r.owners.Of(e.UID),
 		GID: e.GID, Mode: e.Mode &^ syscall.S_IFMT, Links: e.Nlink, Inode: uint64(e.Ino), Mtime: timeOf(e.Mtime), Ctime: timeOf(e.Ctime),
 	}
 }

@@ -32,7 +32,7 @@ type Usage struct {
 	counted map[linkedFile]struct{}
 	// unseen has how many names the walk has yet to see of a file, if any.
 	unseen map[ident.Ino]uint32
-	owners owners
+	owners Owners
 }
 
 type account struct {
@@ -95,7 +95,7 @@ func (u *Usage) totalOf(path string, uid uint32) *Total {
 	total := u.totals[account{path, uid}]
 	if total == nil {
 		if total = (&Total{Name: NameOf(path)}); u.ByUser {
-			total.Owner = new(u.owners.of(uid))
+			total.Owner = new(u.owners.Of(uid))
 		}
 		u.totals[account{path, uid}] = total
 	}

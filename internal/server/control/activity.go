@@ -19,7 +19,11 @@ import (
 var Observe = wire.Method[Window, Activity]{ID: 720, Name: "observe", Role: creds.Admin}
 
 // Window is how long to count for.
-type Window struct{ Length time.Duration }
+type Window struct {
+	Length time.Duration
+	// OnlySums asks Observe for one client, which is the sum of all. A node of 0.5.0 ignores it.
+	OnlySums bool
+}
 
 // Activity is what a node counted in a Window.
 type Activity struct {
@@ -32,6 +36,11 @@ type Activity struct {
 type ClientActivity struct {
 	Name, Credential         string
 	Calls, BytesIn, BytesOut uint64
+}
+
+// Add adds another's counts to the client's.
+func (c *ClientActivity) Add(other *ClientActivity) {
+	c.Calls, c.BytesIn, c.BytesOut = c.Calls+other.Calls, c.BytesIn+other.BytesIn, c.BytesOut+other.BytesOut
 }
 
 // FolderActivity counts the look-ups, listings and changes of names in a directory.

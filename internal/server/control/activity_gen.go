@@ -326,9 +326,10 @@ func (z *FolderActivity) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Length)
+	o = msgp.AppendBool(o, z.OnlySums)
 	return
 }
 
@@ -349,6 +350,14 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnlySums, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnlySums")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -363,6 +372,6 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Window) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize
+	s = 1 + msgp.DurationSize + msgp.BoolSize
 	return
 }

@@ -19,22 +19,22 @@ const (
 
 func (n *Node) observe(ctx context.Context, _ creds.Identity, window *control.Window, _ []byte) (*control.Activity, [][]byte, error) {
 	p, length := &n.parts, min(window.Length, longestWindow)
-	before, stopCounting, stopGathering := p.server.Callers(), p.host.CountFolders(), p.jobs.gather()
+	if window.OnlySums {
+		clients, err := p.countClients(ctx, length)
+		var sum control.ClientActivity
+		for i := range clients {
+			sum.Add(&clients[i])
+		}
+		return &control.Activity{Clients: []control.ClientActivity{sum}}, nil, err
+	}
+	stopCounting, stopGathering := p.host.CountFolders(), p.jobs.gather()
 	if length > 0 {
 		p.server.NotifyAll(&fsop.CountJobs{ReportTo: n.addr, For: length})
 	}
-	err := clock.Sleep(ctx, length)
-	activity := new(control.Activity)
+	clients, err := p.countClients(ctx, length)
+	activity := &control.Activity{Clients: clients}
 	for dir, ops := range stopCounting() {
 		activity.Folders = append(activity.Folders, control.FolderActivity{Dir: dir, Ops: ops})
-	}
-	gain := func(now, then uint64) uint64 { return now - min(now, then) } // a connection may have ended
-	for caller, now := range p.server.Callers() {
-		then := before[caller]
-		activity.Clients = append(activity.Clients, control.ClientActivity{
-			Name: caller.Name, Credential: caller.Credential,
-			Calls: gain(now.Calls, then.Calls), BytesIn: gain(now.BytesIn, then.BytesIn), BytesOut: gain(now.BytesOut, then.BytesOut),
-		})
 	}
 	activity.Keep(mostClientsListed, mostFoldersListed)
 	if err == nil && length > 0 {
@@ -42,4 +42,18 @@ func (n *Node) observe(ctx context.Context, _ creds.Identity, window *control.Wi
 	}
 	activity.Jobs = stopGathering()
 	return activity, nil, err
+}
+
+func (p *parts) countClients(ctx context.Context, length time.Duration) (clients []control.ClientActivity, _ error) {
+	before := p.server.Callers()
+	err := clock.Sleep(ctx, length)
+	gain := func(now, then uint64) uint64 { return now - min(now, then) } // a connection may have ended
+	for caller, now := range p.server.Callers() {
+		then := before[caller]
+		clients = append(clients, control.ClientActivity{
+			Name: caller.Name, Credential: caller.Credential,
+			Calls: gain(now.Calls, then.Calls), BytesIn: gain(now.BytesIn, then.BytesIn), BytesOut: gain(now.BytesOut, then.BytesOut),
+		})
+	}
+	return clients, err
 }
