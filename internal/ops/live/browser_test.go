@@ -182,7 +182,8 @@ func TestThePageFollowsAResizeAndACrashInABrowser(t *testing.T) {
 
 	rebound := must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil))
 	rebound.Host = "elsewhere.example"
-	refusal := must(http.DefaultClient.Do(rebound))
+	refusal, err := http.DefaultClient.Do(rebound)
+	check(err)
 	if refusal.Body.Close(); refusal.StatusCode != http.StatusMisdirectedRequest {
 		t.Errorf("under another name the page gives %s", refusal.Status)
 	}

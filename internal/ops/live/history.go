@@ -145,9 +145,9 @@ func (h *history) chart() *chart.Chart {
 
 // spans marks each run of points that are not steady.
 func (h *history) spans(times []time.Duration) (spans []chart.Span) {
-	for first, last := 0, 0; first < len(h.points); first = last + 1 {
-		now, before := h.points[first].state, max(first-1, 0)
-		for last = first; last+1 < len(h.points) && h.points[last+1].state == now; {
+	for last := 0; last < len(h.points); last++ {
+		now, before := h.points[last].state, max(last-1, 0)
+		for last+1 < len(h.points) && h.points[last+1].state == now {
 			last++
 		}
 		span := chart.Span{From: times[before], To: times[last], Fill: chart.Pink}
