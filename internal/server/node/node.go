@@ -451,3 +451,6 @@ func (n *Node) Stats() Stats {
 	p := &n.parts
 	return Stats{n.member.Stats(), p.volume.Stats(), p.journal.Stats(), p.grantor.Stats(), p.tier.Stats(), p.cache.Stats(), p.server.ReadTraffic()}
 }
+
+// Syncs returns how many writes the journal has made. It costs less than Stats.
+func (n *Node) Syncs() int64 { return n.parts.volume.Syncs() }

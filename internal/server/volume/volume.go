@@ -218,6 +218,13 @@ func (v *Volume) Stats() Stats {
 	return stats
 }
 
+// Syncs returns that figure alone.
+func (v *Volume) Syncs() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.stats.Syncs
+}
+
 // Streams returns the streams that the volume has.
 func (v *Volume) Streams() []StreamID {
 	v.mu.Lock()
