@@ -97,12 +97,13 @@ func BenchmarkColdFile(b *testing.B) {
 // BenchmarkTwoOfThree is what one disk allows a local cluster: each record goes to three of six volumes, and its writer
 // waits for two. Give it a count, such as -benchtime 6400x, since nothing is trimmed.
 func BenchmarkTwoOfThree(b *testing.B) {
-	for _, c := range []struct{ size, writers int }{{7500, 1}, {1500, 64}, {64 << 10, 16}} {
+	for _, c := range []struct{ size, writers int }{{4096, 1}, {4096, 32}, {1500, 64}, {64 << 10, 16}} {
 		for _, use := range []string{"new", "recycled"} {
 			b.Run(fmt.Sprintf("%dB/%dwriters/%s", c.size, c.writers, use), func(b *testing.B) {
 				var volumes [6]*Volume
 				for i := range volumes {
 					volumes[i] = benchVolume(b)
+					volumes[i].KeepStamps()
 				}
 				record := Record{Payload: make([]byte, c.size)}
 				write := func(id StreamID) {

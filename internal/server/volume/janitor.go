@@ -94,9 +94,11 @@ const (
 	crowdedWrite   = 64 << 10
 )
 
-// worthZeroing returns how much of the next file to write in advance.
+// worthZeroing returns how much of the next file to write in advance. Stamps also save each write a second sync, so with
+// them only a write that is both streaming and crowded is better off.
 func (v *Volume) worthZeroing() int64 {
-	if v.usualWrite >= streamingWrite || v.usualWrite >= crowdedWrite && v.backlogged > 0.75 {
+	streaming, crowded := v.usualWrite >= streamingWrite, v.usualWrite >= crowdedWrite && v.backlogged > 0.75
+	if streaming && crowded || !v.stamping && (streaming || crowded) {
 		return 0
 	}
 	return v.fileSize

@@ -61,6 +61,32 @@ func TestAFolderWithoutStampsGetsThemWithVersion4(t *testing.T) {
 	})
 }
 
+func TestLargeWritesGetStampedFilesOnlyWhileTheDiskKeepsUp(t *testing.T) {
+	const size, latency = 400 << 10, time.Millisecond
+	for gap, wantStamped := range map[time.Duration]bool{3 * latency: true, latency * 2 / 3: false} {
+		inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
+			o := options(disk)
+			o.Limit = DefaultLimit
+			v, err := Open(o)
+			check(t, err)
+			defer v.Close()
+			v.KeepStamps()
+			v.Trim(stream1, 0)
+			settle()
+			disk.SetLatency(latency)
+			for pos := range ident.Pos(30 << 20 / size) {
+				check(t, v.Append(stream1, pos+1, Record{Payload: make([]byte, size)}))
+				v.SyncThen(func(error) {})
+				time.Sleep(gap)
+			}
+			check(t, v.Sync())
+			if settle(); len(v.free) != 1 || v.free[0].stamped > 0 != wantStamped {
+				t.Fatalf("a write every %v left the spares %+v", gap, v.free)
+			}
+		})
+	}
+}
+
 // lostJustAfterAnAnswer cuts the power as a write is answered, at each stage of several files' lives, and harms what was last
 // written. It returns the ways in which the record is then gone, with no word of that.
 func lostJustAfterAnAnswer(t *testing.T, seed uint64) (silent []string) {
