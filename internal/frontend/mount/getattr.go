@@ -124,6 +124,11 @@ func (ops *nameOps) statFor(r *request, n *node, seeks bool) (fsop.Inode, fsclie
 		}
 		return inode, lease, err
 	}
+	if seeks {
+		if inode, known := n.inodeForSeek(); known {
+			return inode, fsclient.Lease{}, nil
+		}
+	}
 	for {
 		refusals := n.refusalsSoFar()
 		inode, lease, err := ops.stat(r.Context(), n)

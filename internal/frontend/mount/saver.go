@@ -28,16 +28,19 @@ const (
 
 	// These bound the writes that wait for their commits before a lease is asked for.
 	leastWaited, mostWaited = 2, 1024
+	// A write of streamedWrite bytes is seldom a file's last, and takes longer than a lease.
+	streamedWrite = 128 << 10
 	// A lease has paid for itself and for its recall if it has covered so many writes.
 	worthALease = 16
 )
 
 // saver keeps and sends the unsaved writes of a mount. What it knows of one file is that node's unsaved, under n.mu.
 type saver struct {
-	layer *openFiles
-	limit int64        // It is zero unless the mount has the option. A predecessor's writes are saved all the same.
-	bytes atomic.Int64 // Each run also counts for a page.
-	files atomic.Int64 // This many have a record.
+	layer  *openFiles
+	limit  int64        // It is zero unless the mount has the option. A predecessor's writes are saved all the same.
+	bytes  atomic.Int64 // Each run also counts for a page.
+	files  atomic.Int64 // This many have a record.
+	places runPlaces
 }
 
 func (s *saver) enable(opts *Options) {
@@ -48,7 +51,7 @@ func (s *saver) enable(opts *Options) {
 
 // prepare is for a write that has the inode's lock. It reports whether the write may be answered before it is saved, and
 // gets the lease for that when it is time.
-func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
+func (s *saver) prepare(r *request, h *handle, flags uint32, length int) (bool, error) {
 	if s.limit == 0 || flags&unix.O_DSYNC != 0 || r.Replayed() {
 		return false, nil
 	}
@@ -65,7 +68,7 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 	} else if n.writeLease != nil {
 		return u.lease != nil, nil
 	}
-	if u.waited++; u.waited <= max(u.mustWait, leastWaited) {
+	if u.waited++; u.waited <= max(u.mustWait, leastWaited) && (u.mustWait > 0 || length < streamedWrite) {
 		return false, nil
 	}
 	n.askedAt = leaseClock.Now()
@@ -89,13 +92,27 @@ func (s *saver) prepare(r *request, h *handle, flags uint32) (bool, error) {
 	return true, nil
 }
 
+// isAlone reports whether nothing but unsaved writes can be changing the file's bytes, apart from so many changes. It needs n.mu.
+func (n *node) isAlone(changes int) bool {
+	lease := n.unsaved.lease
+	leased := lease != nil && lease == n.writeLease && lease.AllowsUnsaved() && !lease.Recalled() && lasts(lease.Until()) && n.ending == 0
+	return leased && n.changing == changes && len(n.storing) == 0 && !n.unsaved.Short
+}
+
+// inodeForSeek returns an inode whose size is right, if that needs neither the owner nor a wait for unsaved writes. Its times may be old.
+func (n *node) inodeForSeek() (_ fsop.Inode, known bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	inode := fsop.Inode{Attr: n.inode.Attr}
+	inode.Size = n.size.Newest()
+	return inode, n.isAlone(0) && !n.size.MayBeLess() && !n.size.MayBeMore()
+}
+
 // mayTake reports whether a write could be answered now. One that might clear a set-id bit is not. It needs n.mu.
 func (s *saver) mayTake(h *handle) bool {
-	n, lease := h.node, h.node.unsaved.lease
-	leased := lease != nil && lease == n.writeLease && lease.AllowsUnsaved() && !lease.Recalled() && lasts(lease.Until()) && n.ending == 0
-	alone := n.changing == 1 && len(n.storing) == 0
+	n := h.node
 	plain := n.inode.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
-	return leased && alone && plain && !n.unsaved.Short && h.lostWrite() == nil && !h.Fenced() && s.bytes.Load() < s.limit
+	return n.isAlone(1) && plain && h.lostWrite() == nil && !h.Fenced() && s.bytes.Load() < s.limit
 }
 
 // take keeps a write for which prepare has said yes, and starts to save it. If it reports false, the write must be made as usual.
@@ -121,7 +138,7 @@ func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset ui
 	u.newest = r.Unique
 	into := u.tail(r, offset, length)
 	if into == nil {
-		into = &run{fresh: true, runRecord: runRecord{Node: n.id, Serial: state.keptSoFar.Add(1), Number: r.Unique, Offset: offset, UID: r.Uid, GID: r.Gid}}
+		into = &run{fresh: true, runRecord: runRecord{Node: n.id, Serial: s.places.take(state), Number: r.Unique, Offset: offset, UID: r.Uid, GID: r.Gid}}
 	}
 	if _, err := state.kept.WriteAt(data, into.place()+int64(into.length())); err != nil {
 		return fsop.Attr{}, false, nil //nolint:nilerr // A write that waits needs no such memory.
@@ -241,7 +258,7 @@ func (s *saver) dropFirst(n *node) {
 	u := &n.unsaved
 	first := u.runs[0]
 	first.record.Delete()
-	s.layer.state.freeKept(first.place())
+	s.places.leave(s.layer.state, first.Serial)
 	u.runs, u.bytes = slices.Delete(u.runs, 0, 1), u.bytes-first.length()
 	s.bytes.Add(-int64(first.length() + pageSize))
 	if len(u.runs) == 0 {
@@ -301,7 +318,9 @@ func (s *saver) tidy(n *node) {
 	if u.lease, u.waited, u.mustWait, u.Failure = nil, 0, 0, 0; u.record != nil {
 		u.record.Delete()
 		u.record = nil
-		s.files.Add(-1)
+		if s.files.Add(-1) == 0 {
+			s.places.free(s.layer.state)
+		}
 		s.layer.Forget(n.id, 1)
 	}
 }

@@ -96,6 +96,28 @@ func TestWithoutWaitingAnUnsavedWriteIsNotRead(t *testing.T) {
 	wantEqual(t, "the length", looks["read"](b, "frame"), 2)
 }
 
+// Each seek would wait for ever if it waited for the writes, and so would the large write if it were saved at once.
+func TestASeekToTheEndWaitsForNoUnsavedWrite(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	release, want := b.holdSaves(), strings.Repeat("a", 128<<10)
+	file := b.open("texture", os.O_CREATE|os.O_WRONLY)
+	add(t, file, want)
+	for _, piece := range []string{"b", "cd", "e"} {
+		writeAt(t, file, 0, "a")
+		end, err := file.Seek(0, io.SeekEnd)
+		must(t, err)
+		wantEqual(t, "the end", end, int64(len(want)))
+		add(t, file, piece)
+		want += piece
+	}
+	release()
+	add(t, a.open("texture", os.O_WRONLY|os.O_APPEND), "!")
+	end, err := file.Seek(0, io.SeekEnd)
+	must(t, err)
+	wantEqual(t, "the end after another mount's append", end, int64(len(want)+1))
+	a.wantContent("texture", want+"!")
+}
+
 // Each of these would wait for ever if its write were answered early, since that could not be saved.
 func TestSomeWritesAreSavedAtOnceWithSaveOnClose(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -77,6 +78,42 @@ type run struct {
 	record *ledger.Record[runRecord]
 	sealed bool // It may have been sent, so it must not grow.
 	fresh  bool // No predecessor can have sent it.
+}
+
+// runPlaces has the serials of saved runs whose memory is kept for the next. New pages take longer than the copy into them.
+type runPlaces struct {
+	mu   sync.Mutex
+	left []uint64
+}
+
+func (p *runPlaces) take(state *State) (serial uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.left) == 0 {
+		return state.keptSoFar.Add(1)
+	}
+	serial, p.left = p.left[len(p.left)-1], p.left[:len(p.left)-1]
+	return serial
+}
+
+// leave follows the deletion of the run's record.
+func (p *runPlaces) leave(state *State, serial uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.left) < runsAtOnce {
+		p.left = append(p.left, serial)
+	} else {
+		state.freeKept(keptRecord{Serial: serial}.place())
+	}
+}
+
+func (p *runPlaces) free(state *State) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, serial := range p.left {
+		state.freeKept(keptRecord{Serial: serial}.place())
+	}
+	p.left = nil
 }
 
 // unsaved is the writes to one file that have been answered and are not yet durable. The node's lock guards it.
