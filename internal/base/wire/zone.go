@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -17,6 +18,14 @@ type ReadTraffic struct {
 
 // Zone returns the zone that the client tells the nodes, if any.
 func (c *Client) Zone() ident.Zone { return c.zone }
+
+// CallerZone returns the zone that the caller of the handler that has ctx has named, if any.
+func CallerZone(ctx context.Context) ident.Zone {
+	if c, remote := ctx.Value(connKey{}).(*serverConn); remote {
+		return c.zone
+	}
+	return ""
+}
 
 // Chore is a reply that may be for a node's own work. Its payload then serves no reader, and is left out of ReadTraffic.
 type Chore interface{ IsChore() bool }

@@ -40,6 +40,24 @@ func (s *Service) CommitTimes() map[ident.Boot]time.Duration {
 	return times
 }
 
+// ZoneRoundTrip returns how much later the nearest other volume has answered than this node's own, or zero if that is not known.
+func (s *Service) ZoneRoundTrip() time.Duration {
+	var own, nearest time.Duration
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		if took := p.backlog.distance(); p.local() {
+			own = took
+		} else if took > 0 && (nearest == 0 || took < nearest) {
+			nearest = took
+		}
+	}
+	if own == 0 {
+		return 0
+	}
+	return max(0, nearest-own)
+}
+
 // QueueAt returns about how long large changes wait for a full link or disk at the owner of a shard, or zero if that is
 // not known. A wait for full journals does not count, since it would be the same anywhere.
 func (s *Service) QueueAt(shard ident.Shard) time.Duration {

@@ -226,7 +226,7 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, payload []byte, room *commit.Credit) (_ namespace.Answer, unsettled *commit.Record, _ error) {
 	began := cmp.Or(req.Since, fsop.Time(o.host.Clock.Wall().UnixNano())) // One that had to ask its caller keeps its place.
 	if req.Since = 0; !req.Draws {
-		req.Home = o.homeFor(req.Change)
+		req.Home = o.homeFor(req.Change, wire.CallerZone(ctx))
 	}
 	backoff := retry.Backoff{First: time.Millisecond, Longest: maxRacePause}
 	for {

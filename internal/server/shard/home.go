@@ -35,7 +35,7 @@ const (
 // homeFor picks the shard of a new inode. Directories spread. Files stay with their directory, where their names
 // change in one commit, unless it is getting more that may grow large than one shard should take. An inode never
 // moves, and a burst creates its files before it writes them, so this cannot wait to see the data.
-func (o *owner) homeFor(c *fsop.Change) ident.Shard {
+func (o *owner) homeFor(c *fsop.Change, writer ident.Zone) ident.Shard {
 	if c.Create == nil || c.CreatesWhole() {
 		return o.id
 	}
@@ -48,6 +48,9 @@ func (o *owner) homeFor(c *fsop.Change) ident.Shard {
 		home = ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
 	if kind == syscall.S_IFREG && c.Create.Frame {
+		if h.Journal.ZoneRoundTrip() >= farZones {
+			home = nearHome(home, h.config.Load(), writer, h.Random)
+		}
 		home = quickHome(home, h.config.Load(), h.Journal.CommitTimes(), h.Random)
 	}
 	if kind == syscall.S_IFREG && !c.Create.Small {
