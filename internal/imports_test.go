@@ -34,6 +34,7 @@ var mayImport = map[string][]string{
 var onlyFor = map[string][]string{
 	"github.com/aws":            {"base/bucket/s3bucket"},
 	"base/bucket/s3bucket":      {"cli", "lab"},
+	"google.golang.org/grpc":    {"ops/csidriver"},
 	"github.com/hanwen/go-fuse": {"frontend/mount", "lab"},
 }
 

@@ -40,6 +40,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Feeding the caches in a drain](caching-in-a-drain.md). How do a drain's frames reach the caches without delaying it?
 - [When a shard counts as served](served-shards.md). Why was `status` too hopeful?
 - [Machines that half work](half-working-machines.md). What finds a node that answers pings, but does no useful work?
+- [A cluster that was started with one zone](one-machine-room.md). When may a node change its zone?
 - [Spot nodes](spot-nodes.md). How may all the night's machines vanish at once?
 - [Groups that scale by one number](groups.md). How may a cloud name the night's machines, and pick those that go?
 - [Upgrading without a stop](upgrades.md). Can an unchanged 0.3.0 be one side of a rolling upgrade, and how is an older tree raised safely?
@@ -142,6 +143,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The mount in layers, and the kernel's size as one type](mount-layers.md). How can reads, names and writes change apart, and what did a model of the kernel find?
 - [A mount that outlives its process](keeper.md). How do open files survive a crash or an upgrade of the mount?
 - [systemd as the last holder of a mount](systemd-store.md). What if both of a mount's processes are killed?
+- [A driver for Kubernetes](kubernetes.md). Where must a mount live, so that no pod's end takes it from the jobs?
 - [Keeping jobs off the bare folder](bare-folder.md). What stops frames from reaching the worker's own disk?
 - [Knowing when a maker has finished](unclosed-files.md). When may a published file become immutable?
 - [Settings for Samba and Ganesha](gateways.md). How do SMB and NFS servers on a mount avoid serving stale files?

@@ -26,6 +26,7 @@ contents:
   - { src: packaging/dashboard.json, dst: /usr/share/shoal/dashboard.json }
   - { src: packaging/*.conf, dst: /usr/share/shoal/ }
   - { src: packaging/ec2-node, dst: /usr/share/shoal/ec2-node, file_info: { mode: 0o755 } }
+  - { src: packaging/kubernetes, dst: /usr/share/shoal/kubernetes, type: tree }
   - { src: docs, dst: /usr/share/doc/shoal/docs, type: tree }
   - { src: README.md, dst: /usr/share/doc/shoal/README.md }
   - { src: CHANGELOG.md, dst: /usr/share/doc/shoal/CHANGELOG.md }

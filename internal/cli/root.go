@@ -60,7 +60,7 @@ func rootCommand() *cobra.Command {
 		warmCommand(), backupCommand(), immutableCommand(), restoreCommand(), salvageCommand(), importCommand(), exportCommand(),
 		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
 		snapshotCommand(), cloneCommand(), rmCommand(), duCommand(), findCommand(), watchCommand(),
-		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
+		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), csiCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentPreRunE = refuseAddresses
 	refuseOctal(root)
