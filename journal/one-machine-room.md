@@ -17,7 +17,8 @@ The join is checked against the draft that it changes, so the planner cannot giv
 
 ## The fourth zone
 We first thought that this one rule was enough. But with six nodes, the old zone and two racks make three zones, and the third rack is refused as a misspelling, for each of its nodes because of the other.
-So the zone that a node is leaving does not count while it holds no replica. A node that comes back under the old name, after the three racks are there, is then refused in its turn.
+So the zone that a node is leaving does not count while it holds no replica. The move that makes the third rack also forgets the rest of that zone, so a node that comes back under the old name is refused as a new one is.
+A first version refused every node without replicas that made a fourth zone. The planner's random histories found that this kept a node out of a cluster that already had four.
 
 If the nodes are moved one at a time, service begins with the second zone, and the later ones have replicas by their turn. SIGTERM drains those, which is now possible. The manual therefore keeps the old name
 for one of the racks, so that no order needs a fourth zone.

@@ -240,6 +240,9 @@ func (s *sight) standstill() string {
 		return s.blind.Error() + ": start the nodes again with their journal folders, or if those are gone, see `shoal salvage --help`"
 	case len(zones) == 0:
 		return "only spot nodes answer, and those own nothing: start the other nodes again with their journal folders"
+	case len(zones) == 1 && len(s.Zones()) == 1:
+		return fmt.Sprintf("there are nodes only in zone %s, and service needs two zones: start nodes in two more. In one machine room, "+
+			"make three racks the zones: stop the nodes of the other two racks, and start them again with their own --zone", zones[0])
 	case len(zones) == 1:
 		return fmt.Sprintf("nodes answer only in zone %s, and service needs two zones: start or reconnect a node in another zone", zones[0])
 	}

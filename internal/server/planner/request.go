@@ -196,31 +196,10 @@ func CheckVolume(c *config.Config, name ident.NodeName, zone ident.Zone, volume 
 		return fmt.Errorf("journal volume %v was declared lost, and can never rejoin: start the node with an empty journal folder", volume)
 	case known == nil && len(c.Nodes) >= MaxNodes:
 		return fmt.Errorf("the cluster has %d nodes, which is the most that it can have", len(c.Nodes))
-	case known != nil && known.Zone != zone:
-		return fmt.Errorf("this journal folder holds replicas for zone %s, not %s: start the node in zone %s, and drain it before moving it",
-			known.Zone, zone, known.Zone)
 	case known != nil && known.Name != name && known.Former == "":
 		return fmt.Errorf("this journal folder belongs to node %s, not %s: use that name, or another folder", known.Name, name)
-	case known == nil:
-		return checkZone(c, zone)
 	}
-	return nil
-}
-
-// checkZone refuses a zone that is probably a misspelling. It would count as a second zone for a write that is in one.
-func checkZone(c *config.Config, zone ident.Zone) error {
-	zones := c.Zones()
-	if slices.Contains(zones, zone) {
-		return nil
-	}
-	if i := slices.IndexFunc(zones, func(z ident.Zone) bool { return strings.EqualFold(string(z), string(zone)) }); i >= 0 {
-		return fmt.Errorf("zone %s differs only in case from the cluster's zone %s: check --zone", zone, zones[i])
-	}
-	if len(zones) >= fullZones {
-		return fmt.Errorf("the cluster has its zones, %v, and %s is none of them: check --zone. "+
-			"To replace a zone, first drain its nodes, or declare them lost", zones, zone)
-	}
-	return nil
+	return checkZone(c, known, zone)
 }
 
 // Check says why the join would be refused, if it would.
@@ -282,7 +261,9 @@ func (j *Join) apply(draft *config.Config) (bool, error) {
 	if earlier := draft.NodeByVolume(j.Volume); earlier != nil {
 		joined.Leaving = slices.Contains(draft.Barred, j.Name) // a drain that came from a signal has ended with its process
 		joined.Replacement = joined.Replacement || earlier.Replacement
+		left, zones := earlier.Zone, len(draft.Zones())
 		*earlier = joined
+		vacate(draft, left, zones)
 	} else {
 		draft.Nodes = append(draft.Nodes, joined)
 	}
