@@ -69,3 +69,4 @@ was an empty folder. Refusing to start would not help a disk that something else
 ahead would cost a local cluster gigabytes for each node. So the janitor measures the free space, and the limit follows it.
 A write that still finds no space gives up the spare files, and then stops the volume with a message that says to keep it.
 Waiting for space was tried first. It let a volume that could store nothing go on renewing leases, which a test forbids.
+A node now [reserves its next files](full-disks.md), so that such a write is rare.

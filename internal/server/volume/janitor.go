@@ -29,7 +29,7 @@ func (v *Volume) runJanitor() {
 		if v.Sync() != nil {
 			return
 		}
-		free, err := v.disk.Free()
+		free, err := v.reserveAhead()
 		v.mu.Lock()
 		if err != nil {
 			v.stop(err)
@@ -165,8 +165,9 @@ func (v *Volume) recycle(file *logFile) error {
 	if removed {
 		err = v.remove(spare)
 	} else if err == nil && oversized {
-		spare.size = v.fileSize
-		err = spare.Resize(spare.size)
+		if spare.size = v.fileSize; !v.reservation.covers(file.size) {
+			err = spare.Resize(spare.size)
+		}
 	}
 	v.mu.Lock()
 	delete(v.files, file.number)

@@ -106,6 +106,9 @@ func (v *Volume) load() (err error) {
 	if err := v.loadIdentity(identity, len(numbers) > 0); err != nil {
 		return explainNoSpace(err)
 	}
+	if numbers, err = v.adoptReserved(numbers); err != nil {
+		return err
+	}
 	second, err := readSector(identity, 1)
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 )
 
 // A volume's limit follows the room that its disk has for it, so a small or crowded disk slows writers as a full
-// journal does. A write finds no space only if something else has just taken it.
+// journal does. A write finds no space only if something else has just taken room that could not be reserved.
 const (
 	remeasureEvery = time.Second
 
@@ -34,7 +34,7 @@ func (v *Volume) spareBytes() (bytes int64) {
 
 // affordable returns the limit that leaves room for an overdraft, on a disk with so many bytes free. The caller holds mu.
 func (v *Volume) affordable(free int64) int64 {
-	room := free + v.fullBytes + v.spareBytes()
+	room := free + v.fullBytes + v.spareBytes() + v.reservedBytes()
 	if v.active != nil {
 		room += max(v.active.size, v.active.end)
 	}
@@ -54,11 +54,11 @@ func (v *Volume) fit(free int64) {
 
 // requireRoom refuses a disk on which the volume could not even empty itself.
 func (v *Volume) requireRoom() error {
-	free, err := v.disk.Free()
+	free, err := v.reserveAhead()
 	if err != nil {
 		return err
 	}
-	if v.fit(free); v.affordable(free) < MinLimit || free+v.spareBytes() < v.ownRoom() {
+	if v.fit(free); v.affordable(free) < MinLimit || free+v.spareBytes()+v.reservedBytes() < v.ownRoom() {
 		return fmt.Errorf("its disk has only %d KiB free: %s", free>>10, noSpaceCure)
 	}
 	return nil

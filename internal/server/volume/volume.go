@@ -84,6 +84,7 @@ type Volume struct {
 	damageFound chan struct{}
 	background  sync.WaitGroup // the janitor and the prover
 	prover      prover
+	reservation reservation
 	version     uint64 // of the folder; after Open, prover.storing guards it
 	closing     sync.Once
 	buffer      batchBuffer // belongs to the goroutine that is writing

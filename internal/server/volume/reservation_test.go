@@ -1,0 +1,182 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
+)
+
+// crowdedDisk counts blocks as a file system does. Once it is full, another program takes every block that is given back.
+type crowdedDisk struct {
+	*simdisk.Disk
+	mu     sync.Mutex
+	full   bool
+	blocks map[string]int64
+}
+
+func (d *crowdedDisk) fillUp(full bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.full = full
+}
+
+func (d *crowdedDisk) allocate(name string, bytes int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if bytes = (bytes + pageSize - 1) &^ (pageSize - 1); bytes > d.blocks[name] && d.full {
+		return syscall.ENOSPC
+	}
+	d.blocks[name] = max(d.blocks[name], bytes)
+	return nil
+}
+
+func (d *crowdedDisk) cut(name string, bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.blocks[name] = bytes
+}
+
+func (d *crowdedDisk) Free() (int64, error) {
+	if d.allocate("another", 1) != nil {
+		return 0, nil
+	}
+	d.cut("another", 0)
+	return 1 << 40, nil
+}
+
+func (d *crowdedDisk) Reserve(name string, bytes int64) error {
+	if _, err := d.Disk.Open(name); err != nil {
+		return err
+	}
+	return d.allocate(name, bytes)
+}
+
+func (d *crowdedDisk) Remove(name string) error {
+	d.cut(name, 0)
+	return d.Disk.Remove(name)
+}
+
+func (d *crowdedDisk) Open(name string) (File, error) {
+	file, err := d.Disk.Open(name)
+	return crowdedFile{file, d, name}, err
+}
+
+type crowdedFile struct {
+	File
+	disk *crowdedDisk
+	name string
+}
+
+func (f crowdedFile) Write(offset int64, parts ...[]byte) error {
+	end := offset
+	for _, part := range parts {
+		end += int64(len(part))
+	}
+	if err := f.disk.allocate(f.name, end); err != nil {
+		return err
+	}
+	return f.File.Write(offset, parts...)
+}
+
+func (f crowdedFile) Resize(size int64) error {
+	if before, _ := f.Size(); size < before {
+		f.disk.cut(f.name, size)
+	} else if err := f.disk.allocate(f.name, size); err != nil {
+		return err
+	}
+	return f.File.Resize(size)
+}
+
+func (f crowdedFile) Fill(from, to int64, sector []byte) error {
+	if err := f.disk.allocate(f.name, to); err != nil {
+		return err
+	}
+	return f.File.Fill(from, to, sector)
+}
+
+// lap fills the volume with records of every size, and trims them. It returns how much the volume has taken.
+func lap(v *Volume, lap int) (taken int64, err error) {
+	zeros := make([]byte, MaxPayload)
+	v.Trim(stream1, 0)
+	for i := lap; err == nil; i++ {
+		queued, _ := v.State(stream1)
+		record := Record{Payload: zeros[:MaxPayload>>(i%5*2)]}
+		if err = errors.Join(v.Append(stream1, queued.Last+1, record), v.Sync()); err == nil {
+			taken += record.Size()
+		}
+		synctest.Wait()
+	}
+	queued, _ := v.State(stream1)
+	v.Trim(stream1, queued.Last)
+	synctest.Wait()
+	return taken, v.Err()
+}
+
+func TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull(t *testing.T) {
+	for _, limit := range []int64{MinLimit, 64 << 20} {
+		t.Run(fmt.Sprint(limit>>20, "MiB"), func(t *testing.T) {
+			inMemory(t, 1, func(t *testing.T, simulated *simdisk.Disk) {
+				disk := &crowdedDisk{Disk: simulated, blocks: map[string]int64{}}
+				o := options(disk)
+				o.Limit = limit
+				v, err := Open(o)
+				check(t, err)
+				kept := StreamID{Shard: 2}
+				v.KeepStamps()
+				write(t, v, kept, 20)
+				disk.fillUp(true)
+				for i := range 6 {
+					if i == 3 {
+						check(t, v.Close())
+						v, err = Open(o)
+						check(t, err)
+					}
+					if taken, err := lap(v, i); err != nil || taken < limit/3 {
+						t.Errorf("lap %d took %d bytes, and ended with %v", i, taken, err)
+					}
+				}
+				expect(t, v, kept, 0, 20)
+				disk.fillUp(false)
+				if time.Sleep(2 * remeasureEvery); v.Stats().Limit != limit || v.MayHaveLost(kept) {
+					t.Errorf("once there is room, the volume has %+v", v.Stats())
+				}
+				check(t, v.Close())
+			})
+		})
+	}
+}
+
+func TestWithoutItsReservationAVolumeStopsOnAFullDisk(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, simulated *simdisk.Disk) {
+		disk := &crowdedDisk{Disk: simulated, blocks: map[string]int64{}}
+		v := open(t, struct{ Disk }{disk})
+		disk.fillUp(true)
+		if _, err := lap(v, 0); err == nil || !strings.Contains(err.Error(), noSpaceCure) {
+			t.Errorf("the volume has ended with %v", err)
+		}
+	})
+}
+
+// An earlier release reserves nothing, and takes the empty files for ones that a crash has cut short.
+func TestReservedFilesAreNoLossToAVolumeThatKnowsOfNone(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, simulated *simdisk.Disk) {
+		disk := &crowdedDisk{Disk: simulated, blocks: map[string]int64{}}
+		for i, as := range []Disk{disk, simulated, disk} {
+			v := open(t, as)
+			v.KeepProof()
+			write(t, v, stream1, 100)
+			if expect(t, v, stream1, 0, ident.Pos(100*(i+1))); v.MayHaveLost(stream1) {
+				t.Error("the volume reports a loss")
+			}
+			check(t, v.Close())
+		}
+	})
+}
