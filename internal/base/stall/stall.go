@@ -31,6 +31,11 @@ type Guard struct {
 // Read runs read on another goroutine, and gives it up once any read of the disk has taken Timeout. While such a read still
 // runs, no other is begun, so a hung disk costs one wait and few threads.
 func Read[T any](g *Guard, read func() (T, error)) (T, error) {
+	return Await(g, func(end func(T, error)) { go func() { end(read()) }() })
+}
+
+// Await is Read for a read that start only begins, and that calls end once. Neither of them blocks.
+func Await[T any](g *Guard, start func(end func(T, error))) (T, error) {
 	type result struct {
 		value T
 		err   error
@@ -49,11 +54,10 @@ func Read[T any](g *Guard, read func() (T, error)) (T, error) {
 	case <-timeout.C:
 		return *new(T), ErrStalled
 	}
-	go func() {
-		value, err := read()
+	start(func(value T, err error) {
 		<-places
 		done <- result{value, err}
-	}()
+	})
 	select {
 	case r := <-done:
 		g.note(began, 0)

@@ -14,3 +14,6 @@ func Lend(size int) ([]byte, Lent) {
 
 // Lender is a reply whose payload may be in a Lent. Its handler must keep none of those bytes.
 type Lender interface{ Lent() Lent }
+
+// Return has the buffer reused at once. It must not be sent, and nothing may use its bytes again.
+func (l Lent) Return() { l.loan.repay() }

@@ -22,7 +22,7 @@ func BenchmarkMemoryHit(b *testing.B) {
 	}
 }
 
-// BenchmarkDiskTile reads one block of a whole chunk from the kernel's page cache.
+// BenchmarkDiskTile reads one block of a whole chunk from the disk.
 func BenchmarkDiskTile(b *testing.B) {
 	options := LocalOptions{MemoryBytes: 1, Dir: b.TempDir(), DiskBytes: 1 << 30}
 	l := openLocal(b, options)

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/shoal-fs/shoal/internal/base/directio"
 	"github.com/shoal-fs/shoal/internal/base/stall"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
@@ -31,14 +32,16 @@ const (
 // disk is queues of segments, which it evicts whole and oldest first. The records that have been used by the time their
 // segment goes are copied forward.
 type disk struct {
-	dir      string
-	capacity int64
-	backlog  *backlog
-	guides   guides
-	close    func()
-	reads    stall.Guard
-	spare    atomic.Int64          // how many more segments may keep a descriptor for reading
-	index    atomic.Pointer[index] // nil while it cannot be opened
+	dir       string
+	capacity  int64
+	backlog   *backlog
+	guides    *guides
+	longReads chan struct{} // has a value for each that is under way
+	batches   directio.Queue
+	close     func()
+	reads     stall.Guard
+	spare     atomic.Int64          // how many more segments may keep a descriptor for reading
+	index     atomic.Pointer[index] // nil while it cannot be opened
 
 	log      *slog.Logger
 	complain rate.Sometimes
@@ -50,7 +53,6 @@ type disk struct {
 		bytes    int64
 	}
 	lastNumber segmentNumber
-	buffer     []byte
 
 	mu       sync.Mutex // guards the rest
 	segments map[segmentNumber]*segment
@@ -59,7 +61,7 @@ type disk struct {
 func openDisk(dir string, capacity, memory int64, log *slog.Logger) *disk {
 	d := &disk{
 		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes), guides: newGuides(capacity, memory),
-		log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
+		longReads: make(chan struct{}, mostLongReads), log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
 	}
 	d.spare.Store(descriptorShare())
 	recovered, stop, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
@@ -78,8 +80,9 @@ func openDisk(dir string, capacity, memory int64, log *slog.Logger) *disk {
 		d.backlog.consume(stop, d.writeBatch)
 		d.eachNewest((*segment).seal)
 		for _, s := range d.segments {
-			s.closeReader()
+			s.closeReaders()
 		}
+		d.batches.Close()
 		if x := d.index.Swap(nil); x != nil {
 			d.note(x.file.Close())
 		}

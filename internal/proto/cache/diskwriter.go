@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -25,13 +26,12 @@ func (d *disk) writeBatch(batch []named) {
 				continue
 			}
 		}
-		d.buffer = append(append(appendRecordHead(d.buffer[:0], item.name, item.size()), item.whole.Data...), item.whole.Sums...)
-		if !d.makeRoom(int64(len(d.buffer) + countSize)) {
+		if !d.makeRoom(int64(item.size() + mostOverhead(item.name, item.size()) + countSize)) {
 			continue
 		}
 		for range writeTries {
-			err := d.write(item.queue, item.name, d.buffer)
-			if d.note(err); err == nil {
+			err := d.write(item.queue, item.name, item.whole)
+			if d.note(err); err == nil || wire.Is(err, wire.Corrupt) {
 				break
 			}
 			d.evict(false) // in case the disk is full
@@ -63,7 +63,7 @@ func (d *disk) adopt(s *segment) {
 	d.segments[s.number] = s
 }
 
-func (d *disk) write(q queue, name chunk.Name, record []byte) error {
+func (d *disk) write(q queue, name chunk.Name, whole chunk.Summed) error {
 	s := d.newest(q)
 	if s == nil || s.file == nil {
 		s = d.newSegment(q, d.lastNumber+1)
@@ -72,9 +72,12 @@ func (d *disk) write(q queue, name chunk.Name, record []byte) error {
 		}
 		d.adopt(s)
 	}
-	at := place{s.number, uint32(s.size) + recordHeadSize, uint32(len(record)) - recordHeadSize}
-	written, err := s.file.WriteAt(record, s.size)
-	s.startWriteback(s.size, s.size+int64(written))
+	parts, lead, err := layOut(s.size, name, whole)
+	if err != nil {
+		return err
+	}
+	at := place{s.number, uint32(s.size) + uint32(lead), uint32(len(whole.Data) + len(whole.Sums))}
+	written, err := s.append(parts)
 	d.queues[q].bytes += int64(written)
 	d.mu.Lock()
 	if s.size += int64(written); err == nil {
@@ -136,8 +139,9 @@ func (d *disk) evict(keepUsed bool) {
 	q.segments, q.bytes = slices.Delete(q.segments, 0, 1), q.bytes-s.size
 	if keepUsed {
 		for name, record := range d.usedIn(s) {
-			if stored := record.read(-recordHeadSize); stored != nil {
-				d.note(d.write(to, name, stored))
+			if stored := record.read(name); stored != nil {
+				length := max(dataLength(len(stored)), 0) // A run block has no checksums here, and may be split anywhere.
+				d.note(d.write(to, name, chunk.Summed{Data: stored[:length], Sums: stored[length:]}))
 			}
 		}
 	}

@@ -82,8 +82,7 @@ func (r fillRequest) key() fillRequest { return fillRequest{Name: r.Name, Locati
 func (s *Service) blocks(ctx context.Context, wanted fillRequest, first, count int, stage referral, full whenFull) (chunk.Summed, wire.Lent, error) {
 	blocks, buffer, found := s.local.lend(wanted.Name, first, count)
 	if found {
-		s.tiles.note(first, count, true)
-		s.hits.Add(1)
+		s.noteHit(first, count)
 		if stage == referred && isTile(first, count) {
 			s.local.noteLent(wanted.Name)
 		}

@@ -1,54 +1,73 @@
 package cache
 
 import (
-	"sync/atomic"
+	"sync"
 
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
-// A guide takes about 1.2 KB. A disk has one for each chunk that it could hold, as far as its cache has memoryPerGuide for each.
-const memoryPerGuide = 32 << 10
+const (
+	// Guides take about one part in 800 of their chunks. They may take twice that of a disk, since some outlive their chunks,
+	// and up to one part in memoryPerGuide of the cache's memory.
+	diskPerGuide, memoryPerGuide = 400, 8
+	leastGuideBytes              = 1 << 20
+	guideOverhead                = 192
+)
 
 // guide has all that a read of a large chunk needs beside its bytes. It saves two of three reads of the disk.
 type guide struct {
-	name chunk.Name
-	at   place
-	sums []byte // of all the chunk's blocks
+	name     chunk.Name
+	at       place
+	sums     []byte // of all the chunk's blocks
+	pageSums []byte // nil if the record has none
 }
 
-// guides is a table in which each name has two slots. It is only a hint, since what is read is checked under its name.
-type guides [][2]atomic.Pointer[guide]
+// length is that of the chunk's data.
+func (g *guide) length() int { return dataLength(int(g.at.length)) }
 
-func newGuides(diskBytes, memoryBytes int64) guides {
-	return make(guides, 1+min(diskBytes/chunk.Size, memoryBytes/memoryPerGuide/2))
+func (g *guide) cost() int64 { return int64(len(g.sums)+len(g.pageSums)) + guideOverhead }
+
+// guides is only a hint, since what is read is checked under its name. When it is full it forgets at random.
+type guides struct {
+	mu     sync.RWMutex
+	room   int64
+	byName map[chunk.Name]*guide
 }
 
-func (all guides) slots(name chunk.Name) *[2]atomic.Pointer[guide] {
-	return &all[hashName(name)%nameHash(len(all))]
+func newGuides(diskBytes, memoryBytes int64) *guides {
+	return &guides{room: max(min(diskBytes/diskPerGuide, memoryBytes/memoryPerGuide), leastGuideBytes), byName: map[chunk.Name]*guide{}}
 }
 
 // find returns nil if there is none.
-func (all guides) find(name chunk.Name) *guide {
-	slots := all.slots(name)
-	for i := range slots {
-		if g := slots[i].Load(); g != nil && g.name == name {
-			return g
+func (all *guides) find(name chunk.Name) *guide {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	return all.byName[name]
+}
+
+func (all *guides) add(g *guide) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.forget(all.byName[g.name])
+	for _, other := range all.byName {
+		if all.room >= g.cost() {
+			break
 		}
+		all.forget(other)
 	}
-	return nil
+	all.byName[g.name], all.room = g, all.room-g.cost()
 }
 
-// add pushes out the older of the two guides in the name's slots.
-func (all guides) add(g *guide) {
-	slots := all.slots(g.name)
-	if older := slots[0].Swap(g); older != nil && older.name != g.name {
-		slots[1].Store(older)
-	}
+func (all *guides) remove(g *guide) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.forget(g)
 }
 
-func (all guides) remove(g *guide) {
-	slots := all.slots(g.name)
-	for i := range slots {
-		slots[i].CompareAndSwap(g, nil)
+// forget needs mu.
+func (all *guides) forget(g *guide) {
+	if g != nil && all.byName[g.name] == g {
+		delete(all.byName, g.name)
+		all.room += g.cost()
 	}
 }

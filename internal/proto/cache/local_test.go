@@ -223,9 +223,7 @@ func TestDiskReadsOnlyTheBlocksAskedFor(t *testing.T) {
 		dir := t.TempDir()
 		l := openLocal(t, LocalOptions{MemoryBytes: 1, Dir: dir, DiskBytes: 1 << 30})
 		putAll(l, 0, 1, size)
-		data := must(os.OpenFile(must(filepath.Glob(dir + "/*" + segmentExtension))[0], os.O_WRONLY, 0))
-		must(data.WriteAt([]byte("damage"), countSize+recordHeadSize+100*chunk.BlockSize))
-		check(t, data.Close())
+		damage(t, l, 0, 100*chunk.BlockSize)
 		for _, first := range []int{0, 97, 101, 254} {
 			if got, _ := l.get(testName(0), first, 3); !reflect.DeepEqual(got, testChunk(0, size).Blocks(first, 3)) {
 				t.Errorf("the blocks from %d are missing or wrong", first)

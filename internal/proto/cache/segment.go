@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/directio"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -17,6 +19,9 @@ import (
 //
 //	count        of its records (uint32)
 //	record...    a name, the content's length (uint32), then a chunk.Summed or a run block, which carry their own checksums
+//
+// A large chunk lies between two records that have the zero name and are in no index. The first pads it to begin a page, and
+// the second has the checksums of its pages. Chunks that 0.5.0 wrote lack both.
 //
 // Another layout gets another extension, and files with any but this one are dropped.
 const (
@@ -32,6 +37,15 @@ const (
 // segmentNumber counts from 1, through all of a folder's queues.
 type segmentNumber uint32
 
+// way is how a record is read.
+type way int
+
+const (
+	cached way = iota // through the kernel's page cache, which spares a small record's neighbours a read
+	direct
+	ways
+)
+
 type segment struct {
 	number segmentNumber
 	queue  queue
@@ -44,10 +58,10 @@ type segment struct {
 
 	file *os.File // the writer's; nil once the segment is sealed
 
-	spare   *atomic.Int64 // the disk's
-	opening sync.Mutex    // guards the rest
-	reader  *os.File      // kept from its first read, if the disk has a descriptor to spare
-	closed  bool          // no reader may be kept any more
+	spare   *atomic.Int64        // the disk's
+	opening sync.Mutex           // guards the rest
+	readers [ways]*directio.File // each kept from its first read, if the disk has a descriptor to spare
+	closed  bool                 // no reader may be kept any more
 }
 
 // descriptorShare is how many segments of a disk stay open. The others are opened for each read, so a disk may have any size.
@@ -80,57 +94,81 @@ func (s *segment) create() (err error) {
 
 // measure takes up an earlier process's segment.
 func (s *segment) measure() error {
-	info, err := os.Stat(s.path)
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
 	count := make([]byte, countSize)
-	if err = s.read(0, count); err == nil {
+	if _, err = file.ReadAt(count, 0); err == nil {
 		s.size, s.records = info.Size(), le.Uint32(count)
 	}
 	return err
 }
 
-// read fills a buffer from an offset.
-func (s *segment) read(offset int64, into []byte) (err error) {
-	s.opening.Lock()
-	file := s.reader
-	s.opening.Unlock()
-	if file == nil {
-		if file, err = os.Open(s.path); err != nil {
-			return err
-		}
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) // only spares the disk the kernel's reading ahead
-		defer func() {
-			if err != nil || !s.keepReader(file) {
-				file.Close()
-			}
-		}()
+// read fills a buffer from an offset, through the page cache.
+func (s *segment) read(offset int64, into []byte) error {
+	n, err := s.readSome(cached, offset, into)
+	if err == nil && n < len(into) {
+		err = io.ErrUnexpectedEOF
 	}
-	_, err = file.ReadAt(into, offset)
 	return err
 }
 
-func (s *segment) keepReader(file *os.File) bool {
-	s.opening.Lock()
-	defer s.opening.Unlock()
-	if s.reader != nil || s.closed || s.spare.Load() <= 0 {
-		return false
+// readSome is short only at the end of the file.
+func (s *segment) readSome(by way, offset int64, into []byte) (n int, err error) {
+	file := s.held(by)
+	if file == nil {
+		if file, err = directio.Open(s.path, by == direct); err != nil {
+			return 0, err
+		}
+		defer func() {
+			if err == nil && n > 0 {
+				s.keepReader(by, file)
+			}
+			file.Release()
+		}()
+	} else {
+		defer file.Release()
 	}
-	s.spare.Add(-1)
-	s.reader = file
-	return true
+	return file.ReadAt(into, offset)
 }
 
-// closeReader leaves the reads that are under way to finish.
-func (s *segment) closeReader() {
+// held returns a reader that is open already, which the caller must release, or nil.
+func (s *segment) held(by way) *directio.File {
 	s.opening.Lock()
-	file := s.reader
-	s.reader, s.closed = nil, true
+	defer s.opening.Unlock()
+	if s.readers[by] != nil {
+		s.readers[by].Hold()
+	}
+	return s.readers[by]
+}
+
+func (s *segment) keepReader(by way, file *directio.File) {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if s.readers[by] == nil && !s.closed && s.spare.Load() > 0 {
+		s.spare.Add(-1)
+		file.Hold()
+		s.readers[by] = file
+	}
+}
+
+// closeReaders leaves the reads that are under way to finish.
+func (s *segment) closeReaders() {
+	s.opening.Lock()
+	files := s.readers
+	s.readers, s.closed = [ways]*directio.File{}, true
 	s.opening.Unlock()
-	if file != nil {
-		file.Close()
-		s.spare.Add(1)
+	for _, file := range files {
+		if file != nil {
+			file.Release()
+			s.spare.Add(1)
+		}
 	}
 }
 
@@ -141,6 +179,50 @@ func useBit(at place) (word uint32, bit uint64) {
 func appendRecordHead(to []byte, name chunk.Name, length int) []byte {
 	encoded := encodeName(name)
 	return le.AppendUint32(append(to, encoded[:]...), uint32(length))
+}
+
+// layOut returns the parts of a record that is to be written at an offset, and how many bytes come before its content.
+// It fails if a large chunk has been damaged, whose pages' checksums would hide that.
+func layOut(offset int64, name chunk.Name, whole chunk.Summed) (parts [][]byte, lead int, _ error) {
+	size := len(whole.Data) + len(whole.Sums)
+	if !isLarge(name, size) {
+		return [][]byte{appendRecordHead(nil, name, size), whole.Data, whole.Sums}, recordHeadSize, nil
+	}
+	pageSums, err := whole.PageSums(name)
+	padding := int(-(offset + 2*recordHeadSize) & (directio.PageSize - 1))
+	heads := appendRecordHead(append(appendRecordHead(nil, chunk.Name{}, padding), make([]byte, padding)...), name, size)
+	return [][]byte{heads, whole.Data, whole.Sums, appendRecordHead(nil, chunk.Name{}, len(pageSums)), pageSums}, len(heads), err
+}
+
+// isLarge reports whether a record of a size has a chunk that is read directly, and in parts.
+func isLarge(name chunk.Name, size int) bool {
+	return name.Ino != 0 && dataLength(size) > smallChunkBytes
+}
+
+// mostOverhead is how much more than its content a record takes at most.
+func mostOverhead(name chunk.Name, size int) int {
+	if !isLarge(name, size) {
+		return recordHeadSize
+	}
+	return 3*recordHeadSize + directio.PageSize + chunk.PageSumsSize(size)
+}
+
+// append returns how many bytes it has added to the file.
+func (s *segment) append(parts [][]byte) (int, error) {
+	written, err := unix.Pwritev(int(s.file.Fd()), parts, s.size)
+	written = max(written, 0)
+	if err == nil && written < sizeOf(parts) {
+		err = io.ErrShortWrite
+	}
+	s.startWriteback(s.size, s.size+int64(written))
+	return written, err
+}
+
+func sizeOf(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
 }
 
 func (s *segment) writeCount() error {
@@ -172,6 +254,6 @@ func (s *segment) startWriteback(from, to int64) {
 // remove copes with a file that was never opened, or is already gone.
 func (s *segment) remove() error {
 	s.file.Close()
-	s.closeReader()
+	s.closeReaders()
 	return os.RemoveAll(s.path)
 }
