@@ -29,23 +29,34 @@ func (b *buffer) release() {
 	}
 }
 
-// loan is a buffer for a payload that its handler only borrows. Its size is a power of two.
+// loan is a buffer for a payload that its handler only borrows. Its size is a power of two, and for a large one loanSlack more.
 type loan struct{ bytes []byte }
 
 const (
 	largestLoanBits = 22
-	largestLoan     = 1 << largestLoanBits
+	largestLoan     = 1<<largestLoanBits + loanSlack
+	// loanSlack has room for the checksums or the header that come with a round size of data.
+	loanSlack      = 8 << 10
+	leastSlackBits = 17
 )
 
 var loans [largestLoanBits + 1]sync.Pool
 
-func loanClass(size int) int { return bits.Len(uint(size - 1)) }
+func loanClass(size int) int {
+	if size > 1<<leastSlackBits {
+		size -= loanSlack
+	}
+	return bits.Len(uint(size - 1))
+}
 
 func newLoan(size int) *loan {
 	if l, ok := loans[loanClass(size)].Get().(*loan); ok {
 		return l
 	}
-	return &loan{make([]byte, 1<<loanClass(size))}
+	if size = 1 << loanClass(size); size >= 1<<leastSlackBits {
+		size += loanSlack
+	}
+	return &loan{make([]byte, size)}
 }
 
 func (l *loan) repay() {

@@ -48,6 +48,7 @@ type clientConn struct {
 type callKind struct {
 	id              MethodID
 	lingers, queues bool
+	borrows         bool            // as in Borrow
 	answered        <-chan struct{} // as in CallUnless, or nil
 }
 
@@ -56,6 +57,7 @@ type clientCall struct {
 	into    []byte // filled only under link.mu, while the call is in clientConn.calls
 	done    chan outcome
 	lingers bool
+	borrows bool
 	// A call that may be queued keeps its message until it is invited.
 	message []byte
 	invited chan struct{}
@@ -106,7 +108,7 @@ func (c *clientConn) call(ctx context.Context, method callKind, request outgoing
 		return incoming{}, unsentError{err}
 	}
 	call := c.spareCall()
-	call.into, call.lingers = into, method.lingers
+	call.into, call.lingers, call.borrows = into, method.lingers, method.borrows
 	h := header{kind: frameRequest, method: method.id, call: c.open(call)}
 	if method.queues {
 		call.message = append(call.message[:0], request.message.bytes...)
@@ -225,7 +227,7 @@ func (c *clientConn) handle(h header) error {
 
 func (c *clientConn) readReply(h header, call *clientCall) (reply incoming, err error) {
 	if h.payloadSize == 0 || int(h.payloadSize) > len(call.into) {
-		return c.readBody(h, false)
+		return c.readBody(h, call.borrows)
 	}
 	reply.payload = call.into[:h.payloadSize]
 	if reply.message, err = c.readMessage(h); err != nil {

@@ -37,7 +37,7 @@ const (
 	Background
 	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
 	Probe
-	// Wide is the first of WideLanes, over which large writes and their copies are spread.
+	// Wide is the first of WideLanes, over which large reads, writes and their copies are spread.
 	Wide
 )
 
@@ -88,6 +88,12 @@ type message interface {
 // The reply's payload is the concatenation of the returned parts.
 type Handler[Req, Resp any] func(ctx context.Context, from creds.Identity, req *Req, payload []byte) (*Resp, [][]byte, error)
 
+// In returns the method as it is called in another lane.
+func (m Method[Req, Resp]) In(lane Lane) Method[Req, Resp] {
+	m.Lane = lane
+	return m
+}
+
 // Call runs the method once on the node at addr. It never resends. The error is an *Error or the cause of ctx's end.
 func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req *Req, payload ...[]byte) (*Resp, []byte, error) {
 	return m.CallInto(ctx, c, addr, req, nil, payload...)
@@ -96,16 +102,30 @@ func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, addr string, req
 // CallInto is Call, but puts the reply's payload at the start of into if it fits there, which saves allocating it.
 // Nothing touches into once CallInto has returned.
 func (m Method[Req, Resp]) CallInto(ctx context.Context, c *Client, addr string, req *Req, into []byte, payload ...[]byte) (*Resp, []byte, error) {
+	resp, reply, err := m.call(ctx, c, addr, req, payload, into, false)
+	return resp, reply.payload, err
+}
+
+// Borrow is Call, but if lent is not nil, the reply's payload is in a pooled buffer, which lent is set to.
+func (m Method[Req, Resp]) Borrow(ctx context.Context, c *Client, addr string, req *Req, lent *Lent) (*Resp, []byte, error) {
+	resp, reply, err := m.call(ctx, c, addr, req, nil, nil, lent != nil)
+	if lent != nil {
+		lent.loan = reply.loan
+	}
+	return resp, reply.payload, err
+}
+
+func (m Method[Req, Resp]) call(ctx context.Context, c *Client, addr string, req *Req, payload [][]byte, into []byte, borrows bool) (*Resp, incoming, error) {
 	request, err := m.encodeRequest(c, req, payload)
 	if err != nil {
-		return nil, nil, err
+		return nil, incoming{}, err
 	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues, nil}, request, into)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{id: m.ID, lingers: m.Lingers, queues: m.Queues, borrows: borrows}, request, into)
 	resp, err := m.decodeReply(addr, reply, err)
 	if err != nil {
-		return nil, nil, err
+		return nil, incoming{}, err
 	}
-	return resp, reply.payload, nil
+	return resp, reply, nil
 }
 
 func (m Method[Req, Resp]) encodeRequest(c *Client, req *Req, payload [][]byte) (outgoing, error) {

@@ -87,7 +87,7 @@ func (m Method[Req, Resp]) CallUnless(ctx context.Context, c *Client, addr strin
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{m.ID, m.Lingers, m.Queues, answered}, request, nil)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{id: m.ID, lingers: m.Lingers, queues: m.Queues, answered: answered}, request, nil)
 	return m.decodeReply(addr, reply, err)
 }
 

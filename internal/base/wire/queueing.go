@@ -147,7 +147,7 @@ func (c *Client) Crowded(addr string) bool {
 func (c *Client) ReceivedData(addr string) (bytes uint64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, lane := range []Lane{Bulk, Background} {
+	for _, lane := range []Lane{Bulk, Background, Wide, Wide + 1, Wide + 2, Wide + 3} {
 		if conn := c.conns[endpoint{addr, lane}]; conn != nil {
 			bytes += conn.received.Load()
 		}

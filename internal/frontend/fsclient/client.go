@@ -203,7 +203,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	if c.letGo = opts.LetGo; c.letGo == nil {
 		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }
 	}
-	c.data.windows.limit = cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	c.data.windows.limit, c.data.windows.left = cmp.Or(opts.CacheBytes, defaultCacheBytes), (*window).leaveCache
 	c.data.disk = diskcache.Open(opts.DiskCache, c.log)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}

@@ -49,6 +49,9 @@ type extent struct {
 	data     []byte
 	err      error
 	fromDisk atomic.Bool
+	// These are for one that isCounted. buffer has data, unless the disk cache may still use that.
+	holds  atomic.Int32
+	buffer wire.Lent
 }
 
 // span is the part of a read that lies in one window. What its extents leave out is zeros.
@@ -102,6 +105,7 @@ func (w *window) filled(from, to int) (next window, added []*extent) {
 	fillUpTo := func(end int) {
 		if end = min(end, to); from < end {
 			added = append(added, &extent{from: from, to: end, done: make(chan struct{})})
+			added[len(added)-1].holds.Store(2) // for its fetch and the cache
 			next.extents = append(next.extents, added[len(added)-1])
 		}
 	}
@@ -135,8 +139,9 @@ const (
 	forAhead                  // nobody reads it yet
 )
 
-// want starts to fetch what the cache lacks of a range of a file. The range lies within one window.
-func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64, why purpose) (span, error) {
+// want starts to fetch what the cache lacks of a range of a file. The range lies within one window. Unless it is
+// only read ahead, its extents are added to held.
+func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64, why purpose, held *Held) (span, error) {
 	ref, err := c.chunkAt(ctx, inode, offset/chunk.Size)
 	s := span{from: int(offset % chunk.Size)}
 	s.to = min(s.from+int(end-offset), int(ref.Length))
@@ -146,7 +151,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	name := c.nameOf(inode.Ino, ref)
 	id := windowID(name, s.from)
 	if e := c.data.windows.get(id); e != nil && e.value.name == name {
-		if s.extents = e.value.covering(s.from, s.to); s.extents != nil {
+		if s.extents = e.value.covering(s.from, s.to); s.extents != nil && (why == forAhead || held.add(s.extents)) {
 			return s, nil
 		}
 	}
@@ -166,6 +171,12 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		}
 		w, added = w.filled(from, to)
 		s.extents = w.covering(s.from, s.to)
+		if why != forAhead {
+			held.add(s.extents) // They are in the table, or new.
+		}
+		if len(added) == 0 {
+			return nil
+		}
 		return w.entry()
 	})
 	for _, e := range added {
@@ -182,7 +193,11 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 	data, lacking := c.data.disk.Read(name, diskcache.Range{From: e.from, To: e.to})
 	if e.fromDisk.Store(lacking.Len() == 0); lacking.Len() > 0 {
 		rest := &extent{from: lacking.From, to: lacking.To}
-		c.fetchFromNodes(name, rest, fresh)
+		var lent *wire.Lent
+		if e.isCounted() && c.data.disk == nil {
+			lent = &e.buffer
+		}
+		c.fetchFromNodes(name, rest, fresh, lent)
 		switch e.err = rest.err; {
 		case e.err != nil:
 			c.log.Debug("a read from the nodes' caches failed", "error", e.err)
@@ -199,20 +214,21 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 	e.data = data
 	c.data.inflow.end(e.to-e.from, len(data), c.clock.Now())
 	close(e.done)
+	e.release()
 }
 
 // fetchFromNodes sets the data or the error of an extent that no reader waits for.
-func (c *Client) fetchFromNodes(name chunk.Name, e *extent, fresh bool) {
+func (c *Client) fetchFromNodes(name chunk.Name, e *extent, fresh bool, lent *wire.Lent) {
 	ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 	defer cancel()
 	size := e.to - e.from
 	if fresh {
-		e.data = c.readFresh(ctx, name, e)
+		e.data = c.readFresh(ctx, name, e, lent)
 	}
 	if e.data == nil {
 		c.fetches.Add(1)
 		e.err = c.router.Traced(ctx, func(ctx context.Context) (err error) {
-			e.data, err = c.chunks.Read(ctx, name, e.from, size)
+			e.data, err = c.chunks.Borrow(ctx, name, e.from, size, lent)
 			return err
 		})
 	}
@@ -224,7 +240,7 @@ func (c *Client) fetchFromNodes(name chunk.Name, e *extent, fresh bool) {
 
 func (d *dataCache) forget(name chunk.Name, failed *extent) {
 	d.windows.update(windowID(name, failed.from), func(old *entry[window]) *entry[window] {
-		if old == nil {
+		if old == nil || !slices.Contains(old.value.extents, failed) {
 			return nil
 		}
 		w := old.value

@@ -105,7 +105,7 @@ func (c *Client) fetchNeighbours(dir, opened ident.Ino) {
 			}
 		}
 		for i := range files {
-			_, _ = c.want(c.life, &files[i], 0, files[i].Size, forAhead) // a read meets any error again
+			_, _ = c.want(c.life, &files[i], 0, files[i].Size, forAhead, nil) // a read meets any error again
 		}
 	})
 }

@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -15,14 +16,14 @@ const (
 )
 
 // readFresh tries once to get an extent from the owner's log, and returns nil if the caches must be asked.
-func (c *Client) readFresh(ctx context.Context, name chunk.Name, e *extent) []byte {
+func (c *Client) readFresh(ctx context.Context, name chunk.Name, e *extent, lent *wire.Lent) []byte {
 	id := windowID(name, 0)
 	flushed := bucketOf(c.data.flushed[:], id)
 	if flushed.Load() == id {
 		return nil
 	}
 	c.fetches.Add(1)
-	data := c.chunks.ReadFresh(ctx, name, e.from, e.to-e.from)
+	data := c.chunks.ReadFresh(ctx, name, e.from, e.to-e.from, lent)
 	if data == nil {
 		flushed.Store(id)
 		return nil

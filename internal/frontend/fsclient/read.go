@@ -15,17 +15,18 @@ var errVersionGone = wire.Errorf(wire.Stale, "the file has changed since that ve
 
 // Read fills buf from offset, and is short only at the end of the file. Up to fsop.MaxIO bytes show one version.
 func (f *File) Read(ctx context.Context, buf []byte, offset uint64) (int, error) {
-	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) ([]byte, error) {
-		return f.readCurrent(ctx, piece, offset)
+	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64, held *Held) ([]byte, error) {
+		return f.readCurrent(ctx, piece, offset, held)
 	})
 }
 
 // View is Read of up to fsop.MaxIO bytes. It returns the start of buf, or else the cache's own memory, which saves a copy.
-func (f *File) View(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+// That lasts until held is released.
+func (f *File) View(ctx context.Context, buf []byte, offset uint64, held *Held) ([]byte, error) {
 	if offset >= fsop.MaxFileSize {
 		return nil, nil
 	}
-	data, err := f.readCurrent(ctx, buf, offset)
+	data, err := f.readCurrent(ctx, buf, offset, held)
 	return data, cmp.Or(err, f.checkLocks(ctx))
 }
 
@@ -35,8 +36,8 @@ func (f *File) ReadVersion(ctx context.Context, inode *fsop.Inode, buf []byte, o
 	if err := f.checkNotUndone(&inode.Attr); err != nil {
 		return 0, err
 	}
-	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64) ([]byte, error) {
-		if data, err := f.readCached(ctx, inode, piece, offset); err == nil {
+	return f.inPieces(ctx, buf, offset, func(piece []byte, offset uint64, held *Held) ([]byte, error) {
+		if data, err := f.readCached(ctx, inode, piece, offset, held); err == nil {
 			return data, nil
 		}
 		data, attr, err := f.readFromOwner(ctx, piece, offset)
@@ -47,29 +48,30 @@ func (f *File) ReadVersion(ctx context.Context, inode *fsop.Inode, buf []byte, o
 	})
 }
 
-func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, view func([]byte, uint64) ([]byte, error)) (int, error) {
-	total := 0
+func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, view func([]byte, uint64, *Held) ([]byte, error)) (int, error) {
+	total, held := 0, new(Held)
 	for total < len(buf) && offset < fsop.MaxFileSize {
 		piece := buf[total:min(total+fsop.MaxIO, len(buf))]
-		data, err := view(piece, offset+uint64(total))
+		data, err := view(piece, offset+uint64(total), held)
 		// A lock that is held after the read was held during it.
 		if err = cmp.Or(err, f.checkLocks(ctx)); err != nil {
 			return total, err
 		}
-		if total += copy(piece, data); len(data) < len(piece) { // copying a slice onto itself costs nothing
+		total += copy(piece, data) // copying a slice onto itself costs nothing
+		if held.Release(); len(data) < len(piece) {
 			break
 		}
 	}
 	return total, nil
 }
 
-func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64, held *Held) ([]byte, error) {
 	if f.snapshot != 0 {
-		return f.readPast(ctx, buf, offset)
+		return f.readPast(ctx, buf, offset, held)
 	}
 	c, end := f.client, offset+uint64(len(buf))
 	if !f.changing.skipsCaches(c.clock) {
-		inode, held, err := c.Contents(ctx, f.ino)
+		inode, leased, err := c.Contents(ctx, f.ino)
 		if err == nil {
 			err = f.checkNotUndone(&inode.Attr)
 		}
@@ -80,12 +82,12 @@ func (f *File) readCurrent(ctx context.Context, buf []byte, offset uint64) ([]by
 			return nil, syscall.EISDIR
 		case offset >= inode.Size:
 			return nil, nil
-		case held != Lease{}:
+		case leased != Lease{}:
 			f.changing.noteLeased()
 		}
 		// An inode without a lease was current during this call, which is enough for one read.
-		if held != (Lease{}) || f.changing.cacheable(ctx, c, &inode, offset, end) {
-			if data, err := f.readCached(ctx, &inode, buf, offset); err == nil {
+		if leased != (Lease{}) || f.changing.cacheable(ctx, c, &inode, offset, end) {
+			if data, err := f.readCached(ctx, &inode, buf, offset, held); err == nil {
 				return data, nil
 			}
 		}
@@ -116,7 +118,7 @@ func (f *File) readFromOwner(ctx context.Context, buf []byte, offset uint64) (re
 }
 
 // readCached views up to fsop.MaxIO bytes of one version through the caches. After any error, the owner is the way out.
-func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64) ([]byte, error) {
+func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, offset uint64, held *Held) ([]byte, error) {
 	if offset >= inode.Size {
 		return nil, nil
 	}
@@ -129,13 +131,13 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 
 	// Both parts and the read-ahead are started before any is waited for.
 	why := f.stream.purposeOf(offset)
-	first, err := f.client.want(ctx, inode, offset, split, why)
+	first, err := f.client.want(ctx, inode, offset, split, why, held)
 	if err != nil {
 		return nil, err
 	}
 	var second span
 	if split < end {
-		if second, err = f.client.want(ctx, inode, split, end, why); err != nil {
+		if second, err = f.client.want(ctx, inode, split, end, why, held); err != nil {
 			return nil, err
 		}
 	}

@@ -130,7 +130,7 @@ func (f *File) ExpectStream(ctx context.Context) {
 	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
 		inode := packed.unpack()
 		for from := uint64(0); from < min(inode.Size, chunk.Size) && f.client.data.inflow.hasRoom(f.client.data.windows.limit, f.client.clock.Now()); from += windowSize {
-			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size), forAhead) // the read meets any error again
+			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size), forAhead, nil) // the read meets any error again
 		}
 	}
 }
@@ -171,7 +171,7 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 			f.loadAhead(ctx, inode, from, to)
 			return
 		}
-		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to), forAhead); err != nil {
+		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to), forAhead, nil); err != nil {
 			f.stream.stoppedAt(from)
 			return
 		}
@@ -208,5 +208,5 @@ func (f *File) Fill(ctx context.Context, buf []byte, offset uint64) ([]byte, err
 	f.stream.mu.Lock()
 	f.stream.paged = true
 	f.stream.mu.Unlock()
-	return f.View(ctx, buf, offset)
+	return f.View(ctx, buf, offset, nil)
 }

@@ -2,6 +2,7 @@ package fsclient_test
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -38,7 +39,9 @@ func readCold(t *testing.T, paged bool, length int, offsets ...int) (stillCold i
 
 		c = f.newClient()
 		file := c.Open(attr.Ino)
-		view := file.View
+		view := func(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+			return file.View(ctx, buf, offset, nil)
+		}
 		if paged {
 			view = file.Fill
 		}

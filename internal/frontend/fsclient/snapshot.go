@@ -194,14 +194,14 @@ func (s Snapshot) Open(ino ident.Ino) *File {
 
 // readPast is readCurrent for a file of a snapshot. Its chunks have the names that they had then, so the caches are shared
 // with the live tree.
-func (f *File) readPast(ctx context.Context, buf []byte, offset uint64) ([]byte, error) {
+func (f *File) readPast(ctx context.Context, buf []byte, offset uint64, held *Held) ([]byte, error) {
 	inode, _, err := f.client.Snapshot(f.snapshot).Stat(ctx, f.ino)
 	if err != nil {
 		return nil, err
 	} else if inode.IsDir() {
 		return nil, syscall.EISDIR
 	}
-	data, err := f.readCached(ctx, &inode, buf, offset)
+	data, err := f.readCached(ctx, &inode, buf, offset, held)
 	if err != nil {
 		data, _, err = f.readFromOwner(ctx, buf, offset)
 	}

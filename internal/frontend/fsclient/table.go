@@ -22,6 +22,7 @@ const (
 type table[V any] struct {
 	buckets atomic.Pointer[[]atomic.Pointer[entry[V]]]
 	limit   int64
+	left    func(*V) // if set, is called under mu with each value that leaves or is replaced
 
 	mu    sync.Mutex // guards every write
 	bytes int64
@@ -130,7 +131,9 @@ func (t *table[V]) unlink(e *entry[V]) {
 	}
 	link.Store(e.next.Load())
 	t.count--
-	t.bytes -= e.size()
+	if t.bytes -= e.size(); t.left != nil {
+		t.left(&e.value)
+	}
 }
 
 func (t *table[V]) grow() {

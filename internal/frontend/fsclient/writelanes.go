@@ -17,22 +17,14 @@ type writeLanes struct {
 }
 
 // laneLoads has the bytes of the unanswered writes in each lane.
-type laneLoads [wire.Wide + wire.WideLanes]int
+type laneLoads wire.LaneLoads
 
 // choose returns the lane for a write.
 func (l *laneLoads) choose(bytes int) wire.Lane {
-	if l[wire.Bulk] < laneFullAt {
-		return wire.Bulk
-	} else if bytes <= largestResent {
+	if l[wire.Bulk] >= laneFullAt && bytes <= largestResent {
 		return wire.Control
 	}
-	best := wire.Wide
-	for lane := best + 1; int(lane) < len(l) && l[best] >= laneFullAt; lane++ {
-		if l[lane] < l[best] {
-			best = lane
-		}
-	}
-	return best
+	return (*wire.LaneLoads)(l).Lightest(laneFullAt)
 }
 
 // enter returns the lane for a write to a node. leave must follow.

@@ -26,7 +26,7 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 		return err
 	}
 	from.trial.noteRead()
-	data, err := fs.view(r, from, r.Space(uint32(min(in.Len, fusedev.MaxIO))), in.OffIn)
+	data, err := fs.view(r, from, r.Space(uint32(min(in.Len, fusedev.MaxIO))), in.OffIn, nil)
 	if err != nil {
 		return err
 	}

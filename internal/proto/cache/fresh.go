@@ -20,19 +20,19 @@ type nearReplica struct {
 	addr string
 }
 
-// ReadFresh tries once to get bytes of a chunk from the log, and returns nil if the caches must be asked.
-func (r *Reader) ReadFresh(ctx context.Context, name chunk.Name, offset, length int) []byte {
+// ReadFresh tries once to get bytes of a chunk from the log, and returns nil if the caches must be asked. lent is as in Borrow.
+func (r *Reader) ReadFresh(ctx context.Context, name chunk.Name, offset, length int, lent *wire.Lent) []byte {
 	request := &fsop.FreshRequest{Name: name, Offset: uint32(offset), Length: uint32(length), Zone: r.options.Zone}
 	remembered := &r.replicas[placeHash(chunk.Name{Ino: name.Ino})%nameHash(len(r.replicas))]
 	near := remembered.Load()
 	for range 2 {
 		if near != nil && near.ino == name.Ino && length >= fsop.LeastNearRead {
-			if data, _ := r.watchdog.callFresh(ctx, fsop.ReadNear, near.addr, request); data != nil {
+			if data, _ := r.watchdog.callFresh(ctx, fsop.ReadNear, near.addr, request, lent); data != nil {
 				return data
 			}
 			remembered.CompareAndSwap(near, nil)
 		}
-		data, addr := r.watchdog.callFresh(ctx, fsop.ReadFresh, r.options.Router.Addr(name.Ino.Shard()), request)
+		data, addr := r.watchdog.callFresh(ctx, fsop.ReadFresh, r.options.Router.Addr(name.Ino.Shard()), request, lent)
 		if addr == "" {
 			return data
 		}
@@ -46,7 +46,7 @@ func (r *Reader) ReadFresh(ctx context.Context, name chunk.Name, offset, length 
 const ownerStretch = 7
 
 // callFresh verifies the bytes of a reply that names no replica.
-func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshRequest, fsop.FreshReply], addr string, request *fsop.FreshRequest) (data []byte, near string) {
+func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshRequest, fsop.FreshReply], addr string, request *fsop.FreshRequest, lent *wire.Lent) (data []byte, near string) {
 	if !w.trusts(addr) {
 		return nil, ""
 	}
@@ -54,15 +54,15 @@ func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshR
 	if method.ID == fsop.ReadFresh.ID {
 		stretch = ownerStretch
 	}
-	_ = w.call(ctx, addr, stretch, func(ctx context.Context) error { // The caller has another way.
-		reply, payload, err := method.Call(ctx, w.client, addr, request)
+	_ = w.read(ctx, addr, stretch, int(request.Length), func(ctx context.Context, lane wire.Lane) (int, error) { // The caller has another way.
+		reply, payload, err := method.In(lane).Borrow(ctx, w.client, addr, request, lent)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if near = reply.Near; len(payload) == int(request.Length) && chunk.Sum(payload) == reply.Sum {
 			data = payload
 		}
-		return nil
+		return len(data), nil
 	})
 	return data, near
 }
@@ -102,7 +102,7 @@ func (s *Service) askOwner(ctx context.Context, name chunk.Name, within reach) (
 			s.fromOwner.Add(1)
 			return chunk.Location{}, whole, nil
 		}
-		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length, FromPacks: within == ownZone}); data != nil {
+		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length, FromPacks: within == ownZone}, nil); data != nil {
 			s.fromOwner.Add(1)
 			return chunk.Location{}, chunk.AddSums(name, data), nil
 		}

@@ -54,10 +54,15 @@ func NewReader(options ReaderOptions) *Reader {
 // Read returns bytes of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if
 // the name is outdated and no cache has it, and with wire.Corrupt if there is no good copy. Otherwise it tries until ctx ends.
 func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) ([]byte, error) {
+	return r.Borrow(ctx, name, offset, length, nil)
+}
+
+// Borrow is Read into a pooled buffer, as in wire.Method.Borrow.
+func (r *Reader) Borrow(ctx context.Context, name chunk.Name, offset, length int, lent *wire.Lent) ([]byte, error) {
 	if offset < 0 || offset >= chunk.Size || length <= 0 || name.Ino == 0 {
 		return nil, wire.Errorf(wire.Invalid, "%v has no %d bytes at %d", name, length, offset)
 	}
-	read := reading{skip: offset % chunk.BlockSize, length: min(length, chunk.Size-offset)}
+	read := reading{skip: offset % chunk.BlockSize, length: min(length, chunk.Size-offset), lent: lent}
 	blocks := (read.skip + read.length + chunk.BlockSize - 1) / chunk.BlockSize
 	read.request = readRequest{Name: name, First: uint16(offset / chunk.BlockSize), Count: uint16(blocks), MayRedirect: true, Keep: r.options.Keep}
 	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut {
@@ -100,6 +105,7 @@ type reading struct {
 	request             readRequest
 	skip, length        int
 	failures, badCopies int
+	lent                *wire.Lent // nil, or set by each call
 }
 
 func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err error) {
@@ -153,22 +159,22 @@ func (r *Reader) ask(ctx context.Context, addr string, read *reading) (reply *re
 	if request.Keep { // No program waits, and another node would keep the chunk where its readers do not look.
 		stretch = mostStretch
 	}
-	err := r.watchdog.call(ctx, addr, stretch, func(ctx context.Context) (err error) {
+	err := r.watchdog.read(ctx, addr, stretch, read.length, func(ctx context.Context, lane wire.Lane) (_ int, err error) {
 		var payload []byte
-		switch reply, payload, err = readMethod.Call(ctx, r.options.Client, addr, request); {
+		switch reply, payload, err = readMethod.In(lane).Borrow(ctx, r.options.Client, addr, request, read.lent); {
 		case err != nil || reply.Redirect:
-			return err
+			return 0, err
 		case reply.Missed && request.Referral != referable && request.Referral != referred:
-			return wire.Errorf(wire.Invalid, "%s answered a read of %v with no bytes", addr, request.Name)
+			return 0, wire.Errorf(wire.Invalid, "%s answered a read of %v with no bytes", addr, request.Name)
 		case reply.Missed:
-			return nil
+			return 0, nil
 		case reply.Cut:
 			data = payload
-			return verifyCut(addr, request, reply, payload)
+			return len(data), verifyCut(addr, request, reply, payload)
 		}
 		blocks, err := verifyReply(ctx, r.options.Client, addr, request.Name, int(request.First), int(request.Count), payload)
 		data = cut(blocks.Data, read.skip, read.length)
-		return err
+		return len(data), err
 	})
 	return reply, data, err
 }

@@ -38,6 +38,7 @@ type watched struct {
 	suspect  bool
 	ping     chan struct{} // closed when the running ping ends; nil if there is none
 	pingedAt time.Time     // when the last one ended
+	lanes    readLanes
 }
 
 func newWatchdog(ctx context.Context, client *wire.Client) *watchdog {
@@ -46,10 +47,15 @@ func newWatchdog(ctx context.Context, client *wire.Client) *watchdog {
 
 // call runs a call to addr. Both patiences are multiplied by stretch, so that a caller who is slow itself gets through.
 func (w *watchdog) call(ctx context.Context, addr string, stretch int, call func(context.Context) error) error {
+	return w.callIn(ctx, addr, wire.Bulk, stretch, call)
+}
+
+// callIn is call for one that may wait behind the replies in a lane.
+func (w *watchdog) callIn(ctx context.Context, addr string, lane wire.Lane, stretch int, call func(context.Context) error) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	watching := time.AfterFunc(pingAfter, func() {
-		ctx, cancel := w.client.WithPatience(ctx, addr, wire.Bulk, callTimeout*time.Duration(stretch))
+		ctx, cancel := w.client.WithPatience(ctx, addr, lane, callTimeout*time.Duration(stretch))
 		defer cancel()
 		for ctx.Err() == nil {
 			if w.silent(ctx, addr, slowPingThreshold*time.Duration(stretch)) {
