@@ -3,6 +3,7 @@ package fsclient_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -77,9 +78,12 @@ func (f *freshFile) readAll(c *fsclient.Client, inode *fsop.Inode) int {
 	return int(c.Stats().FreshBytes)
 }
 
+// firstReaders is as in package shard.
+const firstReaders = 8
+
 func TestOnlyTheFirstReadersOfANewFileGoToItsOwner(t *testing.T) {
 	withFreshFile(t, func(t *testing.T, f *freshFile) {
-		for i, want := range []int{len(f.data), len(f.data), 0, 0} {
+		for i, want := range append(slices.Repeat([]int{len(f.data)}, firstReaders), 0, 0) {
 			if got := f.readAll(f.reader()); got != want {
 				t.Errorf("reader %d got %d bytes from the owner, not %d", i, got, want)
 			}
@@ -96,10 +100,10 @@ func TestAListingNeitherCostsNorTakesAFirstReadersPlace(t *testing.T) {
 			f.check(err)
 			return c
 		}
-		for range 3 {
+		for range firstReaders + 1 {
 			lister()
 		}
-		for i := range 2 {
+		for i := range firstReaders {
 			if got := f.readAll(f.look(lister())); got != len(f.data) {
 				t.Errorf("reader %d got %d bytes from the owner after a listing", i, got)
 			}

@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/stall"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
@@ -39,4 +40,23 @@ func (l *Log) ReplicaIn(zone ident.Zone, pos ident.Pos) string {
 func (s *Service) OwnPayload(segment config.SegmentID, pos ident.Pos) ([]byte, error) {
 	record, err := stall.Read(&s.reads, func() (volume.Record, error) { return s.volume.Read(volume.StreamID(segment), pos, volume.Whole) })
 	return record.Payload, err
+}
+
+// ownReadRoom holds the record of the largest write.
+const ownReadRoom = 2 << 20
+
+// OwnReader is OwnPayload, whose result lasts only until its next call.
+type OwnReader func(config.SegmentID, ident.Pos) ([]byte, error)
+
+// ReadOwn runs several reads of this node's volume under one deadline, and in one pooled buffer. If it fails, use may still be running.
+func (s *Service) ReadOwn(use func(OwnReader) error) error {
+	_, err := stall.Read(&s.reads, func() (struct{}, error) {
+		room, lent := wire.Lend(ownReadRoom)
+		defer lent.Return()
+		return struct{}{}, use(func(segment config.SegmentID, pos ident.Pos) ([]byte, error) {
+			record, err := s.volume.ReadInto(volume.StreamID(segment), pos, volume.Whole, room)
+			return record.Payload, err
+		})
+	})
+	return err
 }

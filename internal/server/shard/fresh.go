@@ -15,14 +15,15 @@ import (
 
 const (
 	// firstReaders is how many clients may read one version of a file from its owner. Its writer is often one of them.
-	firstReaders = 2
+	// Each costs the log's node a little more than it would cost a cache node, and about this many repay filling one.
+	firstReaders = 8
 	// invitationBits sizes the table of files. A file that another pushes out invites first readers again.
 	invitationBits = 12
 	// leastAwaited is the size from which the detour through a cache node costs more than a request for the inode.
 	leastAwaited = 256 << 10
 )
 
-// invitations keeps a crowd from reading a new file at its owner. Most new files have one reader, for whom a cache node
+// invitations keeps a crowd from reading a new file at its owner. Most new files have few readers, for whom a cache node
 // would only be a detour. The rest go through the caches, which spread them.
 type invitations struct {
 	mu    sync.Mutex
@@ -82,6 +83,12 @@ func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.Fr
 	}
 	if near := nearReplica(o, recipe, req.Length, req.Zone); near != "" {
 		return &fsop.FreshReply{Near: near}, nil, nil
+	}
+	// The owner is usually a replica too. Otherwise it may have to wait, or to ask other nodes.
+	if listed, err := excerptsOf(o, recipe, req); err == nil {
+		if reply, parts, err := listed.copy(ctx, o.host, req); err == nil {
+			return reply, parts, nil
+		}
 	}
 	parts, err := o.forClient().gather(ctx, recipe, req.Offset, req.Offset+req.Length)
 	if err != nil {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -9,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
@@ -47,6 +49,10 @@ func listExcerpts(o *owner, ctx context.Context, req *fsop.FreshRequest) (*excer
 	if err != nil {
 		return nil, err
 	}
+	return excerptsOf(o, recipe, req)
+}
+
+func excerptsOf(o *owner, recipe *namespace.Recipe, req *fsop.FreshRequest) (_ *excerptsReply, err error) {
 	if len(recipe.Spans) > mostExcerpts {
 		return nil, wire.Errorf(wire.Busy, "%v is in too many pieces for a replica to read", req.Name)
 	}
@@ -75,29 +81,61 @@ func (h *Host) readNear(ctx context.Context, from creds.Identity, req *fsop.Fres
 	if err != nil {
 		return nil, nil, wire.Errorf(wire.Busy, "the owner has not said where %v is: %v", req.Name, err)
 	}
-	reply := &fsop.FreshReply{}
-	var data, payload []byte
-	data, reply.Buffer = wire.Lend(int(req.Length))
-	clear(data)
-	for i, e := range listed.Excerpts {
-		if i == 0 || e.Record != listed.Excerpts[i-1].Record {
-			if payload, err = e.source(ctx, h, shard); err != nil {
-				return nil, nil, wire.Errorf(wire.Busy, "this replica cannot give %v: %v", req.Name, err)
+	reply, parts, err := listed.copy(ctx, h, req)
+	if err != nil {
+		return nil, nil, wire.Errorf(wire.Busy, "this replica cannot give %v: %v", req.Name, err)
+	}
+	return reply, parts, nil
+}
+
+// excerptsAtOnce is how many share a turn on another goroutine, and the deadline of one read of the disk.
+const excerptsAtOnce = 32
+
+// copy puts the bytes together in a pooled buffer, from this node's volume and the bucket.
+func (listed *excerptsReply) copy(ctx context.Context, h *Host, req *fsop.FreshRequest) (*fsop.FreshReply, [][]byte, error) {
+	data, buffer := wire.Lend(int(req.Length))
+	var inLog, packed []excerpt
+	covered := uint32(0)
+	for _, e := range listed.Excerpts {
+		if covered += e.Length; e.Segment != 0 {
+			inLog = append(inLog, e)
+		} else {
+			packed = append(packed, e)
+		}
+	}
+	if covered != req.Length { // A recipe's spans do not overlap, so there are holes.
+		clear(data)
+	}
+	for some := range slices.Chunk(inLog, excerptsAtOnce) {
+		if err := h.Journal.ReadOwn(func(read journal.OwnReader) error {
+			return copyExcerpts(data, req.Name, some, func(e *excerpt) ([]byte, error) {
+				return read(config.SegmentID{Shard: req.Name.Ino.Shard(), Epoch: e.Segment}, e.Record)
+			})
+		}); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := copyExcerpts(data, req.Name, packed, func(e *excerpt) ([]byte, error) {
+		whole, err := h.Tier.ReadChunkUnhurried(ctx, e.Name, e.Location)
+		return whole.Data, err
+	}); err != nil {
+		return nil, nil, err
+	}
+	return &fsop.FreshReply{Sum: chunk.Sum(data), Buffer: buffer}, [][]byte{data}, nil
+}
+
+func copyExcerpts(data []byte, name chunk.Name, excerpts []excerpt, source func(*excerpt) ([]byte, error)) (err error) {
+	var payload []byte
+	for i, e := range excerpts {
+		if i == 0 || e.Record != excerpts[i-1].Record {
+			if payload, err = source(&e); err != nil {
+				return err
 			}
 		}
 		if int(e.From+e.Length) > len(payload) {
-			return nil, nil, errShortSource(req.Name)
+			return errShortSource(name)
 		}
 		copy(data[e.To:], payload[e.From:][:e.Length])
 	}
-	reply.Sum = chunk.Sum(data)
-	return reply, [][]byte{data}, nil
-}
-
-func (e *excerpt) source(ctx context.Context, h *Host, shard ident.Shard) ([]byte, error) {
-	if e.Segment != 0 {
-		return h.Journal.OwnPayload(config.SegmentID{Shard: shard, Epoch: e.Segment}, e.Record)
-	}
-	whole, err := h.Tier.ReadChunkUnhurried(ctx, e.Name, e.Location)
-	return whole.Data, err
+	return nil
 }

@@ -40,7 +40,10 @@ func slotName(number uint32) string { return fmt.Sprintf(slotFormat, number) }
 
 // readAt returns what the file has of the range.
 func readAt(file File, offset, length int64) ([]byte, error) {
-	p := make([]byte, length)
+	return readAtInto(file, offset, make([]byte, length))
+}
+
+func readAtInto(file File, offset int64, p []byte) ([]byte, error) {
 	n, err := file.ReadAt(p, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
@@ -56,18 +59,25 @@ func readSector(file File, number int64) ([]byte, error) {
 
 // readStretch returns what the file has of a range of offsets.
 func (f *logFile) readStretch(offset, length int64) ([]byte, error) {
+	return f.readStretchInto(offset, length, nil)
+}
+
+func (f *logFile) readStretchInto(offset, length int64, room []byte) ([]byte, error) {
 	from := f.address(offset)
-	p, err := readAt(f, from, f.address(offset+length)-from)
+	size := int(f.address(offset+length) - from)
+	p, err := readAtInto(f, from, slices.Grow(room[:0], size)[:size])
 	return f.strip(p, from), err
 }
 
 // read returns the record that want describes, or ErrDamaged.
-func (f *logFile) read(want entry, parts Parts) (Record, error) {
+func (f *logFile) read(want entry, parts Parts) (Record, error) { return f.readInto(want, parts, nil) }
+
+func (f *logFile) readInto(want entry, parts Parts, room []byte) (Record, error) {
 	length := want.size()
 	if parts == HeaderOnly {
 		length -= int64(want.payloadLen)
 	}
-	p, err := f.readStretch(int64(want.offset), length)
+	p, err := f.readStretchInto(int64(want.offset), length, room)
 	if err != nil {
 		return Record{}, err
 	}

@@ -355,6 +355,11 @@ func (s *stream) placeOf(pos ident.Pos) *place {
 
 // Read returns a durable record, verified.
 func (v *Volume) Read(id StreamID, pos ident.Pos, parts Parts) (Record, error) {
+	return v.ReadInto(id, pos, parts, nil)
+}
+
+// ReadInto is Read, which puts the record in room if it fits there.
+func (v *Volume) ReadInto(id StreamID, pos ident.Pos, parts Parts, room []byte) (Record, error) {
 	for {
 		v.mu.Lock()
 		where := v.streams[id].placeOf(pos)
@@ -368,7 +373,7 @@ func (v *Volume) Read(id StreamID, pos ident.Pos, parts Parts) (Record, error) {
 		}
 		file, want := v.files[where.file], entry{kindData, id, pos, where.extent}
 		v.mu.Unlock()
-		record, err := file.read(want, parts)
+		record, err := file.readInto(want, parts, room)
 		if err == nil {
 			return record, nil
 		}
