@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/warm"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -37,11 +38,11 @@ func TestUnflushedBytesDoNotCrossZones(t *testing.T) {
 	withFreshFile(t, func(t *testing.T, f *freshFile) {
 		f.overwriteAndPunch()
 		time.Sleep(time.Second) // The third replica catches up.
-		for _, f.zone = range slices.Repeat(simcluster.Zones, 2) {
+		for _, f.zone = range slices.Repeat(simcluster.Zones, 4) {
 			f.readAll(f.reader())
 		}
 		if crossed := f.traffic().CrossZoneBytes; crossed > 100 {
-			t.Errorf("%d bytes crossed a zone for six readers of %d", crossed, len(f.data))
+			t.Errorf("%d bytes crossed a zone for twelve readers of %d", crossed, len(f.data))
 		}
 	})
 }
@@ -115,6 +116,34 @@ func TestAZoneLoadsAChangedChunkFromItsReplicaAndTheBucket(t *testing.T) {
 			f.check(err)
 			if f.readAll(f.reader()); f.traffic().CrossZoneBytes > 100 {
 				t.Errorf("after %d flushes %d bytes crossed a zone", flushes, f.traffic().CrossZoneBytes)
+			}
+		})
+	}
+}
+
+func TestATileOfAChangedChunkCrossesAloneAndWaitsForNoBucket(t *testing.T) {
+	for flushes := 1; flushes <= 2; flushes++ { // The change is in the log, and then in a layer.
+		withFreshFile(t, func(t *testing.T, f *freshFile) {
+			const at, tile = 1 << 20, 10_000
+			f.check(f.cluster.Admin().Flush(t.Context(), nil))
+			f.data[at+77] = ^f.data[at+77]
+			_, err := f.writer.Write(t.Context(), fsop.User{}, f.data[at+77:][:1], at+77)
+			f.check(err)
+			if time.Sleep(time.Second); flushes == 2 {
+				f.check(f.cluster.Admin().Flush(t.Context(), nil))
+			}
+			f.zone = f.farZone()
+			c, inode := f.reader()
+			file := c.Open(inode.Ino)
+			for i := range 3 {
+				began := time.Now()
+				if f.readPiece(file, inode, at-100+i*at, tile); time.Since(began) > 40*time.Millisecond {
+					t.Errorf("after %d flushes tile %d took %v", flushes, i, time.Since(began))
+				}
+				time.Sleep(time.Second)
+			}
+			if crossed := f.traffic().CrossZoneBytes; crossed > 2*chunk.BlockSize {
+				t.Errorf("after %d flushes %d bytes crossed a zone", flushes, crossed)
 			}
 		})
 	}

@@ -60,9 +60,10 @@ type flight struct {
 	// waiters counts those who wait now, and wanted is set by each who stops.
 	waiters atomic.Int32
 	wanted  atomic.Bool
-	// located is closed once the chunk is known to be in a pack, at location.
+	// located is closed once the chunk is known to be in a pack, at location, or else to have so many bytes, which a replica is putting together.
 	located    chan struct{}
 	location   chunk.Location
+	length     int
 	overtaking atomic.Int32
 }
 
@@ -269,7 +270,7 @@ func (s *Service) fetch(ctx context.Context, wanted fillRequest, f *flight) (chu
 	if p.table.Epoch > 0 && p.table.CacheID != name.Cache {
 		return chunk.Summed{}, wire.Errorf(wire.Stale, "%v is from before a restore, or of another file system", name)
 	}
-	return s.locate(ctx, name, f.reach, func(location chunk.Location) (chunk.Summed, error) { return s.fromPackInTurn(ctx, f, name, location) })
+	return s.locate(ctx, name, f, func(location chunk.Location) (chunk.Summed, error) { return s.fromPackInTurn(ctx, f, name, location) })
 }
 
 // source returns the node to fill from, or nil. That is the zone's holder. A popular chunk travels down a tree, so that no
@@ -304,11 +305,11 @@ func (s *Service) ask(ctx context.Context, addr string, stretch int, name chunk.
 }
 
 // locate asks the owner for a chunk or its place, and again if compaction removes that place first.
-func (s *Service) locate(ctx context.Context, name chunk.Name, within reach, fromPack func(chunk.Location) (chunk.Summed, error)) (chunk.Summed, error) {
+func (s *Service) locate(ctx context.Context, name chunk.Name, f *flight, fromPack func(chunk.Location) (chunk.Summed, error)) (chunk.Summed, error) {
 	var gone chunk.Location
 	var goneErr error
 	for badCopies := 0; ; {
-		location, whole, err := s.askOwner(ctx, name, within)
+		location, whole, err := s.askOwner(ctx, name, f)
 		switch {
 		case errors.Is(err, syscall.ESTALE):
 			return chunk.Summed{}, wire.Errorf(wire.Stale, "the file of %v is gone", name)

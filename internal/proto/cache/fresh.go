@@ -76,14 +76,15 @@ func (s *Service) isInLog(ctx context.Context, name chunk.Name) bool {
 }
 
 // askOwner returns a chunk's place in a pack, or else its bytes. If those fail their checksums, the error is errBadCopy.
-// Within ownZone, the packed parts of a changed or cloned chunk come from the bucket too.
-func (s *Service) askOwner(ctx context.Context, name chunk.Name, within reach) (chunk.Location, chunk.Summed, error) {
+// The packed parts of a changed or cloned chunk come from the bucket too, unless a reader would wait for that.
+func (s *Service) askOwner(ctx context.Context, name chunk.Name, f *flight) (chunk.Location, chunk.Summed, error) {
+	fromPacks := f.reach == ownZone || f.forTile
 	for refer := true; ; refer = false {
 		var reply *fsop.LocateReply
 		var payload []byte
 		err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
 			if refer {
-				reply, payload, err = fsop.LocateNear.Call(ctx, s.peers, addr, &fsop.LocateRequest{Name: name, Zone: s.self.zone, FromPacks: within == ownZone})
+				reply, payload, err = fsop.LocateNear.Call(ctx, s.peers, addr, &fsop.LocateRequest{Name: name, Zone: s.self.zone, FromPacks: fromPacks})
 			} else {
 				reply, payload, err = fsop.Locate.Call(ctx, s.peers, addr, &name)
 			}
@@ -102,9 +103,23 @@ func (s *Service) askOwner(ctx context.Context, name chunk.Name, within reach) (
 			s.fromOwner.Add(1)
 			return chunk.Location{}, whole, nil
 		}
-		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length, FromPacks: within == ownZone}, nil); data != nil {
+		if f.forTile {
+			f.announce(chunk.Location{}, int(reply.Length))
+		}
+		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length, FromPacks: fromPacks}, nil); data != nil {
 			s.fromOwner.Add(1)
 			return chunk.Location{}, chunk.AddSums(name, data), nil
 		}
 	}
+}
+
+// tileFromOwner tries once to get some blocks of a chunk of a length, which a replica is still putting together.
+func (s *Service) tileFromOwner(ctx context.Context, name chunk.Name, length, first, count int) (chunk.Summed, bool) {
+	from, to := first*chunk.BlockSize, min((first+count)*chunk.BlockSize, length)
+	if from >= to {
+		return chunk.Summed{}, false
+	}
+	request := &fsop.FreshRequest{Name: name, Offset: uint32(from), Length: uint32(to - from), FromPacks: true}
+	data, _ := s.watchdog.callFresh(ctx, fsop.ReadFresh, s.placements.router.Addr(name.Ino.Shard()), request, nil)
+	return chunk.SumBlocks(name, first, data), data != nil
 }

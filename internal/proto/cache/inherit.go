@@ -116,7 +116,7 @@ func (s *Service) peekAmong(ctx context.Context, lenders []*member, request *pee
 
 // mayHave reports whether one of the lenders has a chunk, or was too busy to look.
 func (s *Service) mayHave(ctx context.Context, lenders []*member, name chunk.Name) bool {
-	_, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, Count: 1})
+	_, err := s.peekAmong(ctx, lenders, &peekRequest{Name: name, Count: 1, OnlyAsks: true})
 	return !errors.Is(err, errNotHeld)
 }
 
@@ -146,6 +146,10 @@ func (s *Service) handlePeek(ctx context.Context, _ creds.Identity, request *pee
 	first, count := int(request.First), int(request.Count)
 	if count == 0 || first+count > blocksPerChunk {
 		return nil, nil, wire.Errorf(wire.Invalid, "%v has no %d blocks from block %d", request.Name, count, first)
+	}
+	if request.OnlyAsks {
+		_, found := s.local.renew(request.Name)
+		return &peekReply{Found: found}, nil, nil
 	}
 	transfers, limit := &s.inherit.peeks, int32(mostPeeks)
 	if request.Unhurried {

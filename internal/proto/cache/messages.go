@@ -106,6 +106,8 @@ type peekRequest struct {
 	First, Count uint16 // blocks
 	Unhurried    bool   // no reader waits for it
 	ForFlush     bool
+	// OnlyAsks needs no blocks, though 0.5.0 sends them.
+	OnlyAsks bool
 }
 
 type peekReply struct {

@@ -417,8 +417,8 @@ func (z peekReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *peekRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -428,6 +428,7 @@ func (z *peekRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.Count)
 	o = msgp.AppendBool(o, z.Unhurried)
 	o = msgp.AppendBool(o, z.ForFlush)
+	o = msgp.AppendBool(o, z.OnlyAsks)
 	return
 }
 
@@ -480,6 +481,14 @@ func (z *peekRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnlyAsks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnlyAsks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -494,7 +503,7 @@ func (z *peekRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *peekRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Name.Msgsize() + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -24,13 +24,17 @@ const (
 	mostTileFlights = 8 * tileTurns
 )
 
-// fromPackInTurn is fromPack for a flight, whose tiles may overtake it from now on.
-func (s *Service) fromPackInTurn(ctx context.Context, f *flight, name chunk.Name, location chunk.Location) (chunk.Summed, error) {
-	if f.location == (chunk.Location{}) {
-		f.location = location
+// announce lets a flight's tiles overtake it from now on. Only its first call counts.
+func (f *flight) announce(location chunk.Location, length int) {
+	if f.location == (chunk.Location{}) && f.length == 0 {
+		f.location, f.length = location, length
 		close(f.located)
 	}
-	if f.forTile {
+}
+
+// fromPackInTurn is fromPack for a flight.
+func (s *Service) fromPackInTurn(ctx context.Context, f *flight, name chunk.Name, location chunk.Location) (chunk.Summed, error) {
+	if f.announce(location, 0); f.forTile {
 		select {
 		case s.tileTurns <- struct{}{}:
 			defer func() { <-s.tileTurns }()
@@ -66,9 +70,12 @@ func (s *Service) overtake(ctx context.Context, f *flight, name chunk.Name, firs
 	case <-ctx.Done():
 		return chunk.Summed{}, false
 	}
-	if len(s.places) <= promptFlights && clock.Sleep(ctx, overtakeAfter) != nil || !within(&f.overtaking, mostOvertaking) {
+	if f.length == 0 && len(s.places) <= promptFlights && clock.Sleep(ctx, overtakeAfter) != nil || !within(&f.overtaking, mostOvertaking) {
 		return chunk.Summed{}, false
 	}
 	defer f.overtaking.Add(-1)
+	if f.length > 0 {
+		return s.tileFromOwner(ctx, name, f.length, first, count)
+	}
 	return s.tileFromPack(ctx, name, f.location, first, count)
 }

@@ -85,7 +85,7 @@ func (t *tiles) keepSums(name chunk.Name, all []byte) {
 // fetchTile gets only some blocks of a chunk from the bucket, and does not cache them. If it fails, a fetch of the whole
 // chunk finds out why.
 func (s *Service) fetchTile(ctx context.Context, name chunk.Name, first, count int) (chunk.Summed, bool) {
-	location, whole, err := s.askOwner(ctx, name, noLender)
+	location, whole, err := s.askOwner(ctx, name, &flight{errand: &errand{reach: noLender}})
 	if err != nil {
 		return chunk.Summed{}, false
 	}

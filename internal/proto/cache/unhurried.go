@@ -84,7 +84,7 @@ func (w *window) adjust(roundTrip time.Duration) {
 func (s *Service) copyFromBucket(ctx context.Context, name chunk.Name) (chunk.Summed, error) {
 	ctx, cancel := context.WithTimeout(ctx, flightTimeout)
 	defer cancel()
-	whole, err := s.locate(ctx, name, ownZone, func(location chunk.Location) (chunk.Summed, error) {
+	whole, err := s.locate(ctx, name, &flight{errand: &errand{reach: ownZone}}, func(location chunk.Location) (chunk.Summed, error) {
 		return s.tier.ReadChunkUnhurried(ctx, name, location)
 	})
 	if err != nil {

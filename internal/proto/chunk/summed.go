@@ -47,12 +47,15 @@ func blockSum(name Name, block int, data []byte) uint32 {
 }
 
 // AddSums computes the checksums of a whole chunk.
-func AddSums(name Name, data []byte) Summed {
+func AddSums(name Name, data []byte) Summed { return SumBlocks(name, 0, data) }
+
+// SumBlocks computes the checksums of the blocks from first on.
+func SumBlocks(name Name, first int, data []byte) Summed {
 	sums := make([]byte, 0, blocks(len(data))*sumSize)
 	for block := range blocks(len(data)) {
-		sums = binary.LittleEndian.AppendUint32(sums, blockSum(name, block, blockOf(data, block)))
+		sums = binary.LittleEndian.AppendUint32(sums, blockSum(name, first+block, blockOf(data, block)))
 	}
-	return Summed{Data: data, Sums: sums}
+	return Summed{First: first, Data: data, Sums: sums}
 }
 
 // Seal fills in the checksums of a whole chunk. Those of the lost blocks are wrong, so that they read as an error.

@@ -118,7 +118,7 @@ type FreshRequest struct {
 	Offset, Length uint32 // within the chunk's length, and at most MaxIO
 	// Zone, unless it is empty, lets the owner name the log's replica there in place of sending the bytes.
 	Zone ident.Zone
-	// FromPacks lets a replica read from the bucket what the log does not have. Only a node may set it.
+	// FromPacks lets a replica read from the bucket what the log does not have, which only a node may ask of it. An owner reads that from its caches.
 	FromPacks bool
 }
 

@@ -76,16 +76,17 @@ func (in *invitations) hasPlace(file *fsop.Attr, reader ident.Client, take bool)
 }
 
 // readFresh sends unflushed bytes of a chunk to one of its first readers, or names the replica in that reader's zone.
+// With FromPacks it sends a tile of any chunk that has not been replaced.
 func (o *owner) readFresh(ctx context.Context, req *fsop.FreshRequest) (*fsop.FreshReply, [][]byte, error) {
-	recipe, err := freshRecipe(ctx, o, req, fsop.MaxIO, false)
+	recipe, err := freshRecipe(ctx, o, req, fsop.MaxIO, req.FromPacks)
 	if err != nil {
 		return nil, nil, err
 	}
-	if near := nearReplica(o, recipe, req.Length, req.Zone); near != "" {
+	if near := nearReplica(o, recipe, req.Length, req.Zone); near != "" && recipe.OnlyInLog() {
 		return &fsop.FreshReply{Near: near}, nil, nil
 	}
 	// The owner is usually a replica too. Otherwise it may have to wait, or to ask other nodes.
-	if listed, err := excerptsOf(o, recipe, req); err == nil {
+	if listed, err := excerptsOf(o, recipe, req); err == nil && recipe.OnlyInLog() {
 		if reply, parts, err := listed.copy(ctx, o.host, req); err == nil {
 			return reply, parts, nil
 		}
