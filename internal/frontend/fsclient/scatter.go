@@ -1,7 +1,7 @@
 package fsclient
 
 import (
-	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
@@ -10,8 +10,11 @@ import (
 const (
 	// leastStrides equal steps, over leastCrossings borders of chunks, show where a reader will go on.
 	leastStrides, leastCrossings = 3, 2
-	// mostLoaded bounds the chunks that are loaded ahead of one reader. It is also the most that a file which is loaded whole has.
+	// mostLoaded bounds the chunks that are loaded ahead of one reader.
 	mostLoaded = 64
+	// mostWhole is the most chunks that a file which is loaded whole has.
+	mostWhole = 1024
+	mostRuns  = 16
 	// A reader will probably want all of a file once it has touched one in wholeShare of its chunks, and at least leastTouched, and
 	// has read denseBytes of each on average. That is more than the megabyte that a kernel reads around a fault.
 	wholeShare, leastTouched = 8, 3
@@ -24,10 +27,18 @@ type scatter struct {
 	mu                 sync.Mutex
 	last, stride       int64
 	strides, crossings int64
-	asked              int64  // the offset along the stride up to which chunks have been picked
-	touched            uint64 // a bit for each chunk
+	asked              int64           // the offset along the stride up to which chunks have been picked
+	runs               []run           // the latest last
+	touched            map[uint64]bool // the chunks' indexes
 	bytes              uint64
-	whole              bool // all chunks have been picked
+	picked             uint64 // the index up to which all chunks have been picked
+	whole              bool   // all chunks have been picked
+}
+
+// run is a range that has been read in order, between other reads.
+type run struct {
+	from, to uint64
+	asked    uint64 // the index up to which chunks have been picked
 }
 
 // advance notes a read that had to be fetched, and returns the indexes of the chunks to load.
@@ -37,7 +48,7 @@ func (s *scatter) advance(size, offset, end uint64) []uint64 {
 	if s.whole {
 		return nil
 	}
-	return append(s.alongStride(int64(size), int64(offset), int64(end)), s.restIfDense(size, offset, end)...)
+	return slices.Concat(s.alongStride(int64(size), int64(offset), int64(end)), s.alongRuns(size, offset, end), s.restIfDense(size, offset, end))
 }
 
 // alongStride needs mu.
@@ -64,19 +75,46 @@ func (s *scatter) alongStride(size, offset, end int64) (chunks []uint64) {
 	return chunks
 }
 
-// restIfDense needs mu.
-func (s *scatter) restIfDense(size, offset, end uint64) (chunks []uint64) {
-	all := (size + chunk.Size - 1) / chunk.Size
-	if all > mostLoaded {
-		return nil
+// alongRuns follows several streams that take turns. It needs mu.
+func (s *scatter) alongRuns(size, offset, end uint64) (chunks []uint64) {
+	at := slices.IndexFunc(s.runs, func(r run) bool { return offset+coarseGrain >= r.to && offset <= r.to+coarseGrain })
+	r := run{from: offset}
+	if at >= 0 {
+		r = s.runs[at]
+	} else if len(s.runs) == mostRuns {
+		at = 0
 	}
-	s.touched, s.bytes = s.touched|1<<(offset/chunk.Size), s.bytes+end-offset
-	touched := uint64(bits.OnesCount64(s.touched))
-	s.whole = touched >= max(leastTouched, all/wholeShare) && s.bytes >= touched*denseBytes
-	for index := uint64(0); s.whole && index < all; index++ {
-		if s.touched&(1<<index) == 0 {
-			chunks = append(chunks, index)
+	if at >= 0 {
+		s.runs = slices.Delete(s.runs, at, at+1)
+	}
+	if r.to = max(r.to, end); r.to-r.from >= chunk.Size {
+		far := min(r.to+min((r.to-r.from)*slowGain, mostLoaded/slowGain*chunk.Size), size)
+		for r.asked = max(r.asked, (r.to+chunk.Size-1)/chunk.Size); r.asked*chunk.Size < far; r.asked++ {
+			chunks = append(chunks, r.asked)
 		}
 	}
+	s.runs = append(s.runs, r)
+	return chunks
+}
+
+// restIfDense picks up to mostLoaded at a time. It needs mu.
+func (s *scatter) restIfDense(size, offset, end uint64) (chunks []uint64) {
+	all := (size + chunk.Size - 1) / chunk.Size
+	if all > mostWhole {
+		return nil
+	}
+	if s.touched == nil {
+		s.touched = map[uint64]bool{}
+	}
+	s.touched[offset/chunk.Size], s.bytes = true, s.bytes+end-offset
+	if touched := uint64(len(s.touched)); s.picked == 0 && (touched < max(leastTouched, all/wholeShare) || s.bytes < touched*denseBytes) {
+		return nil
+	}
+	for ; s.picked < all && len(chunks) < mostLoaded; s.picked++ {
+		if !s.touched[s.picked] {
+			chunks = append(chunks, s.picked)
+		}
+	}
+	s.whole = s.picked >= all
 	return chunks
 }
