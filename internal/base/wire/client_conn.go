@@ -210,11 +210,12 @@ func (c *clientConn) handle(h header) error {
 	c.mu.Lock()
 	call := c.calls[h.call]
 	c.gaveUp = false
+	borrows := call != nil && call.borrows // A call that is forestalled meanwhile is used again.
 	c.mu.Unlock()
 	if call == nil {
 		return c.discardBody(h)
 	}
-	reply, err := c.readReply(h, call)
+	reply, err := c.readReply(h, call, borrows)
 	switch {
 	case err != nil, c.answered(h.call) == nil:
 	case h.kind == frameError:
@@ -225,9 +226,9 @@ func (c *clientConn) handle(h header) error {
 	return err
 }
 
-func (c *clientConn) readReply(h header, call *clientCall) (reply incoming, err error) {
+func (c *clientConn) readReply(h header, call *clientCall, borrows bool) (reply incoming, err error) {
 	if h.payloadSize == 0 || int(h.payloadSize) > len(call.into) {
-		return c.readBody(h, call.borrows)
+		return c.readBody(h, borrows)
 	}
 	reply.payload = call.into[:h.payloadSize]
 	if reply.message, err = c.readMessage(h); err != nil {
