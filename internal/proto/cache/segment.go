@@ -214,7 +214,7 @@ func (s *segment) append(parts [][]byte) (int, error) {
 	if err == nil && written < sizeOf(parts) {
 		err = io.ErrShortWrite
 	}
-	s.startWriteback(s.size, s.size+int64(written))
+	s.writeBack(s.size, s.size+int64(written), written > smallChunkBytes)
 	return written, err
 }
 
@@ -242,12 +242,19 @@ func (s *segment) seal() error {
 	return err
 }
 
-// startWriteback sends the disk each MiB that a write has filled. The kernel would send half a minute's at once, and a
-// journal on the same disk would wait for those.
-func (s *segment) startWriteback(from, to int64) {
+// writeBack sends the disk each MiB that a write has filled, and waits for the one before. A journal on the same disk then
+// waits behind two at most, where the kernel would send all of a burst at once. What is read directly leaves the page cache.
+func (s *segment) writeBack(from, to int64, large bool) {
 	const unit = 1 << 20
-	if from, to = from/unit*unit, to/unit*unit; to > from {
-		_ = unix.SyncFileRange(int(s.file.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE) // Each read is checked anyway.
+	fd := int(s.file.Fd())
+	for at := from / unit * unit; at+unit <= to; at += unit {
+		// Each read is checked anyway, so no error here matters.
+		if _ = unix.SyncFileRange(fd, at, unit, unix.SYNC_FILE_RANGE_WRITE); at == 0 {
+			continue
+		}
+		if _ = unix.SyncFileRange(fd, at-unit, unit, unix.SYNC_FILE_RANGE_WAIT_BEFORE); large {
+			_ = unix.Fadvise(fd, max(at-2*unit, 0), min(at, 2*unit), unix.FADV_DONTNEED) // The kernel may keep pages in runs of two MiB.
+		}
 	}
 }
 
