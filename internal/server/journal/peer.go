@@ -224,7 +224,11 @@ func (p *peer) beat(b *batch) {
 			p.answered(b, answers, err)
 		})
 	default:
-		answered := func(answers *answerBatch, err error) { p.answered(b, answers, err) }
+		answered := func(answers *answerBatch, err error) {
+			if p.answered(b, answers, err) {
+				p.service.beatTime.add(p.service.clock.Now().Sub(b.sentAt))
+			}
+		}
 		heartbeatMethod.Start(p.service.options.Peers, b.addr, &b.offerBatch, clock.LeaseTerm, answered, p.padding())
 	}
 }

@@ -68,6 +68,7 @@ type Service struct {
 	writers                                        atomic.Int64                         // as in room
 	due                                            atomic.Int64                         // the clock.Instant of SetDue
 	commitTime                                     commitTime
+	beatTime                                       beatTime
 	congestedUntil                                 atomic.Int64 // a clock.Instant
 	admission                                      admission
 	readAhead                                      readAhead

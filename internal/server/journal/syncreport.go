@@ -2,6 +2,8 @@ package journal
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -13,13 +15,20 @@ import (
 // queuedFactor is how many round trips a commit takes before half of one is not worth three more messages.
 const queuedFactor = 5
 
-// WorthReporting is false while the replicas are busy, and commits spend nearly all their time in queues. Reports would then
-// only lengthen those.
+// beatTime follows the mean round trip of a node's heartbeats, which wait for no disk.
+type beatTime struct{ atomic.Int64 }
+
+func (b *beatTime) value() time.Duration { return time.Duration(b.Load()) }
+
+func (b *beatTime) add(took time.Duration) { b.Add(int64(took-b.value()) / 16) }
+
+// WorthReporting is false while the replicas are busy, and commits spend nearly all their time in queues that a heartbeat
+// passes. Reports would then only lengthen those. If load slows the network itself, the hop that they save is worth all the more.
 func (l *Log) WorthReporting() bool {
-	took := l.service.commitTime.value()
+	took, trip := l.service.commitTime.value(), l.service.beatTime.value()
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
 		batches, _ := f.peer.inFlight(lightRoute)
-		return !f.peer.local() && (batches < 2 || took < queuedFactor*f.peer.backlog.distance())
+		return !f.peer.local() && (batches < 2 || took < queuedFactor*max(trip, f.peer.backlog.distance()))
 	})
 }
 
