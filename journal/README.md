@@ -51,6 +51,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The journal volume](volume.md). How do hundreds of logs share one disk's syncs and space?
 - [One sync, with stamped sectors](stamped-sectors.md). How is damage told from a torn write without a second sync?
 - [A journal's disk that another program fills](full-disks.md). How does a node go on with no free block?
+- [A commit under load](loaded-commits.md). Where does its time go, and why did writes at full size cross the network four times?
 - [Vouching after a restart](restarted-replicas.md). When may a replica that could have an old disk say where a log ends?
 - [An owner that outlives both of its other replicas](living-owner.md). How does a shard go on when only its owner has every record?
 - [Reading during a takeover](early-reads.md). Must reads wait out a dead owner's lease?

@@ -1,0 +1,75 @@
+# A commit under load
+
+## The problem
+A commit took 0.8 ms alone and 3.5 ms under load, with half the cores idle. We guessed at queues and wake-ups inside the nodes. At full size, a write took two round trips in a row, though [early answers](early-answers.md) should make that one and a half.
+
+## The trace
+Each process noted the time at ten points of each change, in shared memory. A script joined them by ticket and position, and followed the second replica to answer. Six nodes and four mounts shared one disk on a quiet machine of 32 cores,
+with [stamped sectors](stamped-sectors.md) and none of the changes below. Each writer had a file of its own. These are means in µs.
+
+| | 1 of 4 KiB | 32 of 4 KiB | those, journals in memory | 1 of 400 KB | 8 of 400 KB |
+| --- | --- | --- | --- | --- | --- |
+| To the owner | 106 | 241 | 293 | 798 | 1,780 |
+| Building the record | 69 | 63 | 59 | 98 | 114 |
+| Until its batch leaves | 98 | 64 | 54 | 221 | 172 |
+| To the replica | 70 | 145 | 179 | 504 | 554 |
+| Waiting for the sync before | 26 | **423** | 45 | 32 | 1,787 |
+| Stamping | 3 | 24 | 10 | 142 | 408 |
+| Writing and syncing | 307 | **651** | 23 | **1,514** | 3,837 |
+| Waiting for the proof, or for other answers | 2 | **220** | 38 | **333** | 1,105 |
+| Back to the client | 124 | 260 | 379 | 171 | 343 |
+| The median call through the mount | 855 | 2,224 | 1,297 | 4,647 | 11,950 |
+
+**The guess was wrong: it is the disk.** Of the 1,290 µs that 32 writers add, 980 are in the volume, and nothing queues at the owner. With journals in memory, 32 writers take 1.8 times as long as one.
+`go test ./internal/server/volume -bench TwoOfThree` has the same six volumes with no network or owner. There a lone commit of 4 KiB took 319 µs, and each of 32 writers' took 1,066, which is 3.3 times as long. So the node's path was not redesigned.
+
+## Early answers had switched themselves off
+Replicas stop reporting while commits take over five round trips, since they then wait for disks. But the round trip was the shortest ever seen. Load made the full-size run's network several times slower than that, so the rule saw queues where the hop mattered most.
+In the profiles, sending reports took 0.07 of the time of the changes themselves on a day node, and 0.36 on a lightly loaded night node. The rule now also goes by the recent round trip of heartbeats, which wait for no disk.
+In `simulation.TestWritesAreStillAnsweredEarlyWhenLoadSlowsTheNetwork`, the share of early answers went from 2% to over 90%. Each such write crosses the network three times instead of four. That has not been timed on separate machines.
+
+## What else was kept
+Clusters took turns on the quiet machine, unless the row says otherwise. Times are medians in µs.
+
+| Change | Without | With |
+| --- | --- | --- |
+| Files are filled ahead for large writes too: a lone write of 400 KB | 4,892 | 3,476 |
+| The same, 16 writers of 64 KiB | 4,409 | 3,735 |
+| The same, 8 writers of 400 KB | 12,073 | 11,070 |
+| The runtime's monitor is hushed: a lone write of 4 KiB, and the nodes' CPU | 1,037; 1,811 | 988; 1,303 |
+| The same, zoned, at 8 KiB | 2,829; 4,903 | 2,762; 4,015 |
+| The same, 32 writers | 2,269; 747 | 2,219; 758 |
+| A frame is born in its writer's zone: zoned writes of 8 KiB | 2,852 | 2,762 |
+| The same, at 64 KiB and at 400 KB | 3,341; 5,279 | 3,213; 5,159 |
+| A request leaves in pieces of 64 KiB, not 256: 400 KB and 1 MiB, on a busy machine | 3,691; 13,938 | 3,552; 12,754 |
+
+**Filling ahead** used to stop at writes of 256 KiB. With stamps it also saves the second sync, so now it stops only if such writes queue as well. The trial never stopped. It matters only until a volume's files are recycled.
+
+**The monitor** of Go's runtime polls every 20 µs from the first system call after an idle spell. `base/hush` keeps one processor in a raw sleep, so no spell is idle, and the monitor backs off. It is then slow to replace processors that system calls block,
+so the sleeper gives way unless two others are idle. It gains only on a lightly loaded node, and it rests on the runtime's behaviour, so time it again with each release of Go.
+
+**A frame in its writer's zone** gains less than its one short hop suggests, because an early answer from the writer's own zone already had one. It also sends each byte between zones twice instead of three times.
+The frame's create and rename become transactions, so this is done only where zones are 400 µs apart or more. If all workers are in one zone, its nodes own all the frames, until they become slow enough for [the other rules](placing-frames.md) to send some away.
+
+## Tried without gain
+
+| Trial | Result |
+| --- | --- |
+| 32 batches in flight to a peer, not 8 | 2,210 against 2,269 with 32 writers, which is noise. |
+| Reports always, or never, on the flat network | 2,207 and 2,342 against 2,269. Never reporting saves a third of the mount's CPU. |
+| Sending 64 KiB to both replicas from two goroutines | 1,595 against 1,409. The wake-ups cost more than they overlap. |
+| The owner's reader sends one large copy itself | Within the noise. |
+| Starting the disk after each 128 KiB | Nothing certain for a lone writer, and 10,318 against 8,629 for eight. |
+| `GOGC=400` | 4,846 against 4,892 at 400 KB, with more CPU, since new memory is dear. |
+
+Pools for the owner's payloads and for packs were not built. On a day node of the full-size run, allocating those took 1.2% and 0.3% of the CPU, and readers share a payload, so it would need a count of references.
+Batching the acknowledgments of reported records was not built either. An earlier trial saved a tenth of the CPU and no time, and every read of a fresh change would have to ask for them.
+
+## Saving on close
+- **A seek to the end** no longer waits for unsaved writes, or asks the owner. While the write lease runs, nobody else can change the size. `fstat` still waits: the owner sets the times, and a time that changed afterwards with no write would be a wrong answer.
+- **A write of 128 KiB takes the lease at once.** In an earlier trial that gained 11% on a frame of 16 MiB.
+- **A saved run leaves its memory to the next.** Getting new pages and punching them out had taken 36% of such a mount's CPU.
+
+## What stands in the way
+A lone write wakes eight sleeping threads in a row, at 25 to 75 µs each in a virtual machine, and its three syncs share one disk, where they take twice as long as one. With journals in memory it still takes 713 µs.
+The nodes' profile is flat: syncs take 21%, sending 15%, the scheduler 12%, receiving 8% and building the record 6%. Only spinning removes the wake-ups, and in a prototype that took 2.7 times the CPU.
