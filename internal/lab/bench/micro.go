@@ -44,7 +44,7 @@ type microFile struct {
 func microCommands() []*cobra.Command {
 	loads, _ := loadsCommand("loads", "Run four kinds of render task back to back, into one table", micro.Loads()...)
 	commands := []*cobra.Command{allCommand(), compareCommand(), smallFilesCommand(), loads}
-	for _, load := range micro.Loads() {
+	for _, load := range append(micro.Loads(), micro.MixedFolder()) {
 		command, _ := loadsCommand(load.Name, "Measure tasks that "+load.About, load)
 		commands = append(commands, command)
 	}

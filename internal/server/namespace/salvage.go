@@ -203,6 +203,9 @@ var RuleLateClose = rule.Declare("a close counts only for the writes before it")
 func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
 	for _, file := range wrote {
 		node, found, err := get[inode](t.Map, inodeKey(file.Ino))
+		if !found && err == nil { // An intent may be about to make it.
+			err = t.unheld(fsop.AttrKey(file.Ino))
+		}
 		short := found && node.Type() == syscall.S_IFREG && !node.Short
 		if short && err == nil {
 			short, err = t.fallsShort(&node, file.Version)

@@ -11,11 +11,15 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
+
+// RuleEarlyDecision keeps a project's usage exact once a change across shards has returned.
+var RuleEarlyDecision = rule.Declare("a transaction that may have been answered early does not count as running")
 
 // troublePause is the wait before background work that has failed is tried again.
 const troublePause = time.Second
@@ -27,20 +31,29 @@ const mostBirthPatience = 2 * time.Second
 //
 // A change is committed by two phases. Each participant logs an intent, finishes its revocations and votes. The
 // coordinator then logs its own steps, the client's answer and the decision in one record, and may acknowledge as soon
-// as that is visible: the intents hold back every reader until the participants have caught up.
+// as that is visible: the intents hold back every reader until the participants have caught up. For the same reason the
+// decision may be answered early.
 type transactions struct {
 	// unannounced has the decisions of earlier owners, until this one starts.
 	unannounced []namespace.Decision
 	// These fields serve the owner as a coordinator.
 	lastSeq    uint64
-	running    map[namespace.TxID]chan struct{} // Each is closed once its transaction has aborted or its decision is visible.
+	running    map[namespace.TxID]*runningTx
 	announcing int
 
 	// These fields serve it as a participant.
 	intents map[namespace.TxID]openIntent
+	// newborn has the inodes that intents make, until the outcome is visible. Nothing can change one before then.
+	newborn map[ident.Ino]fsop.Attr
 	claims  map[fsop.Key]clock.Instant // Each says until when the loser to a hold is likely to try again.
 
 	reserved map[fsop.Key]reservation // It has the names that are reserved, in either role.
+}
+
+// runningTx is a transaction that has not aborted, and whose decision is not yet visible.
+type runningTx struct {
+	over  chan struct{}
+	early bool // The replicas may have told the client of the decision.
 }
 
 // queryShard asks another shard for a fact that a change needs, and adds the answer to the request.
@@ -60,11 +73,11 @@ func (o *owner) queryShard(ctx context.Context, req *namespace.Request, q namesp
 // tells the participants to abort.
 func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker, plan *namespace.Plan) (answer namespace.Answer, _ error) {
 	others := plan.Others(o.id)
-	over := make(chan struct{})
+	running := &runningTx{over: make(chan struct{})}
 	o.mu.Lock()
 	o.transactions.lastSeq++
 	tx := namespace.TxID{Coordinator: o.id, Epoch: o.epoch, Seq: o.transactions.lastSeq}
-	o.transactions.running[tx] = over
+	o.transactions.running[tx] = running
 	o.mu.Unlock()
 
 	decision := &namespace.Decision{Tx: tx, Votes: make([]namespace.Vote, len(others))}
@@ -72,7 +85,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 	var own *commit.Proposal // It is this shard's own step, if the votes have come that far.
 	gaveWay, err := o.collectVotes(ctx, req, plan, others, decision)
 	if err == nil {
-		m.answer, m.alone = &answer, false
+		m.answer, m.alone = &answer, !req.Background
 		own = &commit.Proposal{
 			Maker:     &m.Maker,
 			Answer:    m.prepareAnswer,
@@ -83,7 +96,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 				answer, err = t.Decide(req, plan, decision)
 				return err
 			}),
-			Staged:    func() { decided = true },
+			Staged:    func() { decided, running.early = true, m.early },
 			Published: func() { o.announce(decision) },
 		}
 		err = o.commits.Propose(ctx, own)
@@ -94,7 +107,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 
 	o.mu.Lock()
 	delete(o.transactions.running, tx)
-	close(over)
+	close(running.over)
 	var releases []chan struct{} // Each is closed once an aborted intent holds nothing.
 	for i := 0; !decided && i < len(others); i++ {
 		released := make(chan struct{})
@@ -211,12 +224,13 @@ func (o *owner) logFailure(what string, err error) {
 // later: an earlier owner's decision is either in this state or was never committed.
 func (o *owner) outcome(ctx context.Context, req *outcomeRequest) (*namespace.Verdict, error) {
 	o.mu.Lock()
-	over := o.transactions.running[req.Tx]
+	running := o.transactions.running[req.Tx]
+	unanswered := running != nil && (!running.early || !RuleEarlyDecision.Kept())
 	o.mu.Unlock()
-	if over != nil && req.AtOnce {
+	if unanswered && req.AtOnce {
 		return &namespace.Verdict{Running: true}, nil
-	} else if over != nil {
-		if err := o.commits.Await(ctx, over); err != nil {
+	} else if running != nil {
+		if err := o.commits.Await(ctx, running.over); err != nil {
 			return nil, err
 		}
 	}

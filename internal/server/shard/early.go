@@ -30,10 +30,12 @@ type maker struct {
 	answer *namespace.Answer
 	// renewal is set once the record has its position.
 	renewal *fsop.Renewal
-	// alone means that the record is the whole change, and that readers see no more of it than its outdated keys cover.
+	// alone means that readers see no more of the change than the record's outdated keys cover, or intents hold.
 	// That holds for a lock too, since whoever asks about locks reads the latest state, and waits until that is visible.
 	// It is not set for a change in the background, which is not worth three more messages.
 	alone bool
+	// early is set once the replicas have been asked to answer.
+	early bool
 	// confirmed is as in commit.Pipeline.TakeTurn.
 	confirmed bool
 }
@@ -54,7 +56,7 @@ func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
 	}
 	o := m.owner
 	m.renewal = m.renew(r, t)
-	if m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r) {
+	if m.early = m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r); m.early {
 		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal, Unaudited: m.unaudited}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
 	}

@@ -64,7 +64,7 @@ type finishRequest struct {
 type outcomeRequest struct {
 	Tx          namespace.TxID
 	Participant ident.Shard
-	// AtOnce asks not to wait for a transaction that is still running.
+	// AtOnce asks not to wait for a transaction that is still running, unless its client may have its answer.
 	AtOnce bool
 }
 

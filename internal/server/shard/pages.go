@@ -114,7 +114,10 @@ func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fs
 	reply := &fsop.StatReply{}
 	return reply, o.viewBytes(ctx, func(v commit.View) error {
 		inode, err := o.regularFile(namespace.View{Map: v.Map, Settled: v.Settled, SalvagedAt: v.SalvagedAt}, req)
-		if errors.Is(err, syscall.ESTALE) { // An intent may be about to make the file, and nobody holds its size yet.
+		if born := o.transactions.newborn[req.Ino]; key.Kind == fsop.KindSize && born.Type() == syscall.S_IFREG {
+			// Only the decision can have told the client this number. Its create waits here, under the kernel's lock on the folder.
+			inode, err = &fsop.Inode{Attr: born}, nil
+		} else if errors.Is(err, syscall.ESTALE) { // An intent may be about to make the file.
 			inode, err = o.regularFile(v.View, req)
 		}
 		if err == nil {

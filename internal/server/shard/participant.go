@@ -112,6 +112,9 @@ func (o *owner) hold(intent *namespace.Intent) {
 	o.commits.Hold(intent.Keys)
 	tx, resolved := intent.Tx, make(chan struct{})
 	o.transactions.intents[tx] = openIntent{resolved, intent.Growth.Project}
+	if born := intent.Vote.Named; born.Ino == ident.NewIno(o.id, intent.Vote.Prepared) {
+		o.transactions.newborn[born.Ino] = born
+	}
 	o.spawn(func() {
 		select {
 		case <-resolved:
@@ -144,6 +147,9 @@ func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, er
 			close(o.transactions.intents[req.Tx].resolved)
 			delete(o.transactions.intents, req.Tx)
 		},
-		Published: func() { o.commits.Release(intent.Keys) },
+		Published: func() {
+			delete(o.transactions.newborn, ident.NewIno(o.id, intent.Vote.Prepared))
+			o.commits.Release(intent.Keys)
+		},
 	})
 }

@@ -3,6 +3,7 @@ package micro
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -246,8 +247,36 @@ func underLock(tree referee.Tree, name string, work func() bool) bool {
 
 func crowdedFolder(s *session) {
 	shape := s.shape()
-	existing, size, looks, renames := shape.count(10, 500, 5000), shape.size(512, 8<<10, 128<<10), shape.either(true), shape.either(false)
+	existing, size := shape.count(10, 500, 5000), shape.size(512, 8<<10, 128<<10)
 	s.describe("a file of %s beside %d others", bytes(size), existing)
+	crowd(s, shape, existing, size, func(i int) program.File { return s.frame(s.dir, i, size) })
+}
+
+// MixedFolder is crowded-folder with files that are mostly small and sometimes large, and whose names do not tell which.
+func MixedFolder() Workload {
+	return Workload{Name: "mixed-folder", About: "create files of 1 KB to 20 MB under locks in one folder", Group: Tasks, threads: 64, files: 100_000, run: mixedFolder}
+}
+
+func mixedFolder(s *session) {
+	const least, most, sampled = 1e3, 20e6, 1000
+	shape := s.shape()
+	existing, skew := shape.count(10, 500, 5000), float64(shape.count(1, 4, 12))
+	sizeAt := func(rank float64) int64 { return int64(least * math.Pow(most/least, math.Pow(rank, skew))) }
+	var sum int64
+	for i := range sampled {
+		sum += sizeAt((float64(i) + 0.5) / sampled)
+	}
+	s.describe("a file of %s at the median and %s on average, beside %d others", bytes(sizeAt(0.5)), bytes(sum/sampled), existing)
+	crowd(s, shape, existing, sum/sampled, func(i int) program.File {
+		file := s.frame(s.dir, i, least)
+		file.Size = sizeAt(s.random(i).Float64())
+		return file
+	})
+}
+
+// crowd has each task make one file, of a mean size, beside some that exist.
+func crowd(s *session, shape shape, existing int, size int64, fileOf func(task int) program.File) {
+	looks, renames := shape.either(true), shape.either(false)
 	if looks {
 		s.about += ", looked for first"
 	}
@@ -267,7 +296,7 @@ func crowdedFolder(s *session) {
 		})
 	})
 	made := s.measureWrites(min(s.Files, int(max(s.Bytes/size, 1))), func(_, i int, tree referee.Tree) (program.File, bool) {
-		frame := s.frame(s.dir, i, size)
+		frame := fileOf(i)
 		path := frame.Name
 		if renames {
 			path += ".tmp"

@@ -31,7 +31,7 @@ func runLoad(t *testing.T, load Workload, view target.FS, shape uint64) (result 
 }
 
 func TestEachLoadPassesInTwoShapesAndFailsOnWrongBytes(t *testing.T) {
-	for _, load := range Loads() {
+	for _, load := range append(Loads(), MixedFolder()) {
 		t.Run(load.Name, func(t *testing.T) {
 			t.Parallel()
 			usual, other := runLoad(t, load, newFolder(t), 0), runLoad(t, load, newFolder(t), 1)
