@@ -38,7 +38,7 @@ type transactions struct {
 	unannounced []namespace.Decision
 	// These fields serve the owner as a coordinator.
 	lastSeq    uint64
-	running    map[namespace.TxID]*runningTx
+	running    map[namespace.TxID]*transaction
 	announcing int
 
 	// These fields serve it as a participant.
@@ -50,10 +50,43 @@ type transactions struct {
 	reserved map[fsop.Key]reservation // It has the names that are reserved, in either role.
 }
 
-// runningTx is a transaction that has not aborted, and whose decision is not yet visible.
-type runningTx struct {
-	over  chan struct{}
-	early bool // The replicas may have told the client of the decision.
+// transaction is one that this owner coordinates. It is running until it has aborted, or its decision is visible.
+type transaction struct {
+	others   []ident.Shard
+	decision namespace.Decision
+	over     chan struct{}
+	// The owner's mu guards these.
+	decided bool
+	early   bool // The replicas may have told the client of the decision.
+}
+
+func beginTransaction(o *owner, others []ident.Shard) *transaction {
+	tx := &transaction{others: others, over: make(chan struct{})}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.transactions.lastSeq++
+	id := namespace.TxID{Coordinator: o.id, Epoch: o.epoch, Seq: o.transactions.lastSeq}
+	tx.decision, o.transactions.running[id] = namespace.Decision{Tx: id, Votes: make([]namespace.Vote, len(others))}, tx
+	return tx
+}
+
+// end tells the participants to abort, unless the transaction is decided. Each result is closed once an intent holds nothing.
+func (tx *transaction) end(o *owner) (releases []chan struct{}) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.transactions.running, tx.decision.Tx)
+	close(tx.over)
+	for i := 0; !tx.decided && i < len(tx.others); i++ {
+		released := make(chan struct{})
+		if tx.decision.Votes[i].Prepared != 0 {
+			releases = append(releases, released)
+		}
+		o.spawn(func() { // A participant that misses this message asks for the outcome.
+			defer close(released)
+			_, _ = ask(o.ctx, o.host, finishMethod, tx.others[i], &finishRequest{Shard: tx.others[i], Tx: tx.decision.Tx})
+		})
+	}
+	return releases
 }
 
 // queryShard asks another shard for a fact that a change needs, and adds the answer to the request.
@@ -72,18 +105,10 @@ func (o *owner) queryShard(ctx context.Context, req *namespace.Request, q namesp
 // coordinate makes a change that spans shards, by the two phases that transactions describes. If it does not decide, it
 // tells the participants to abort.
 func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker, plan *namespace.Plan) (answer namespace.Answer, _ error) {
-	others := plan.Others(o.id)
-	running := &runningTx{over: make(chan struct{})}
-	o.mu.Lock()
-	o.transactions.lastSeq++
-	tx := namespace.TxID{Coordinator: o.id, Epoch: o.epoch, Seq: o.transactions.lastSeq}
-	o.transactions.running[tx] = running
-	o.mu.Unlock()
-
-	decision := &namespace.Decision{Tx: tx, Votes: make([]namespace.Vote, len(others))}
-	decided := false
+	tx := beginTransaction(o, plan.Others(o.id))
+	gaveWay, err := o.collectVotes(ctx, req, plan, tx.others, &tx.decision)
+	decision := &tx.decision
 	var own *commit.Proposal // It is this shard's own step, if the votes have come that far.
-	gaveWay, err := o.collectVotes(ctx, req, plan, others, decision)
 	if err == nil {
 		m.answer, m.alone = &answer, !req.Background
 		own = &commit.Proposal{
@@ -96,7 +121,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 				answer, err = t.Decide(req, plan, decision)
 				return err
 			}),
-			Staged:    func() { decided, running.early = true, m.early },
+			Staged:    func() { tx.decided, tx.early = true, m.early },
 			Published: func() { o.announce(decision) },
 		}
 		err = o.commits.Propose(ctx, own)
@@ -105,26 +130,12 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 		err = cmp.Or(o.commits.Propose(ctx, own), err)
 	}
 
-	o.mu.Lock()
-	delete(o.transactions.running, tx)
-	close(running.over)
-	var releases []chan struct{} // Each is closed once an aborted intent holds nothing.
-	for i := 0; !decided && i < len(others); i++ {
-		released := make(chan struct{})
-		if decision.Votes[i].Prepared != 0 {
-			releases = append(releases, released)
-		}
-		o.spawn(func() { // A participant that misses this message asks for the outcome.
-			defer close(released)
-			_, _ = ask(o.ctx, o.host, finishMethod, others[i], &finishRequest{Shard: others[i], Tx: tx})
-		})
-	}
-	o.mu.Unlock()
+	releases := tx.end(o)
 	if err != nil && wire.AsError(err).Code == wire.Posix {
 		return o.refuse(ctx, req, err)
 	}
 	// A try that lost to this one's intent at one participant would leave an intent at another, and so on for ever.
-	if errors.Is(err, namespace.ErrRaced) && len(others) > 1 {
+	if errors.Is(err, namespace.ErrRaced) && len(tx.others) > 1 {
 		for _, released := range releases {
 			if err := o.commits.Await(ctx, released); err != nil {
 				return answer, err
@@ -137,7 +148,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 		_ = o.commits.Propose(ctx, own)
 	}
 	for _, shard := range gaveWay {
-		_, _ = ask(ctx, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: tx, Steps: plan.On(shard), Rehearse: true})
+		_, _ = ask(ctx, o.host, prepareMethod, shard, &prepareRequest{Shard: shard, Tx: decision.Tx, Steps: plan.On(shard), Rehearse: true})
 	}
 	return answer, err
 }

@@ -79,7 +79,7 @@ func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {
 		answering: map[slot]chan struct{}{},
 		transactions: transactions{
 			claims: map[fsop.Key]clock.Instant{}, reserved: map[fsop.Key]reservation{},
-			intents: map[namespace.TxID]openIntent{}, running: map[namespace.TxID]*runningTx{}, newborn: map[ident.Ino]fsop.Attr{},
+			intents: map[namespace.TxID]openIntent{}, running: map[namespace.TxID]*transaction{}, newborn: map[ident.Ino]fsop.Attr{},
 		},
 		treeJobs:   treeJobs{runs: map[uint64]*jobRun{}},
 		accounting: accounting{watched: map[ident.Project]bool{}, quotas: map[ident.Project]*quota{}},
