@@ -39,7 +39,7 @@ const hostVariable = "SHOAL_TEST_COUNTING_HOST"
 type cost struct {
 	Requests   int // from the kernel, for the caller
 	RoundTrips int // from the mount to owners and caches, without retries, hedges and the leases' own messages
-	Commits    int // records in the shard's log
+	Commits    int // records in the shards' logs
 	Syncs      int // on the three journals together, without the probes of their disks
 	Fetched    int // bytes of files
 }
@@ -67,13 +67,17 @@ type meter struct {
 	caching folder // the same folder, on a mount that lets the kernel cache as usual
 	asks    *json.Encoder
 	answers *json.Decoder
+	// ignoresSyncs makes each reading's count of them zero.
+	ignoresSyncs bool
 }
 
-// newMeter runs the test again as the host. In that process it never returns.
-func newMeter(t *testing.T) *meter {
+func newMeter(t *testing.T) *meter { return newMeterOn(t, 1) }
+
+// newMeterOn runs the test again as the host. In that process it never returns.
+func newMeterOn(t *testing.T, shards int) *meter {
 	devtest.NeedFUSE(t)
 	if dir := os.Getenv(hostVariable); dir != "" {
-		if err := serveHost(dir, os.NewFile(3, "answers")); err != nil {
+		if err := serveHost(dir, shards, os.NewFile(3, "answers")); err != nil {
 			fmt.Fprintln(os.Stderr, "the counting host:", err)
 			os.Exit(1)
 		}
@@ -100,7 +104,9 @@ func newMeter(t *testing.T) *meter {
 func (m *meter) ask(what string) (answer reading) {
 	m.t.Helper()
 	must(m.t, m.asks.Encode(what))
-	must(m.t, m.answers.Decode(&answer))
+	if must(m.t, m.answers.Decode(&answer)); m.ignoresSyncs {
+		answer.Cost.Syncs = 0
+	}
 	return answer
 }
 
@@ -113,9 +119,9 @@ func (m *meter) read() reading { return m.ask(askRead) }
 type host struct {
 	taps    []mount.Tap
 	clients []*fsclient.Client // of the mounts
-	// marker changes a file of its own, whose version is then the log's position.
+	// marker changes a folder of its own on each shard, whose version is then that log's position.
 	marker *fsclient.Client
-	marked ident.Ino
+	marked []ident.Ino
 	// These are the totals at the last reading.
 	position            ident.Pos
 	roundTrips, fetched uint64
@@ -127,11 +133,11 @@ type host struct {
 }
 
 // serveHost answers a meter until its standard input ends.
-func serveHost(dir string, answers io.Writer) (err error) {
+func serveHost(dir string, shards int, answers io.Writer) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	c, err := simcluster.Up(ctx, simcluster.Options{
-		Shards: 1, JournalBytes: 512 << 20, CacheBytes: 128 << 20, FlushAfter: time.Hour, Bucket: &bucket.MemoryOptions{},
+		Shards: shards, JournalBytes: 512 << 20, CacheBytes: 128 << 20, FlushAfter: time.Hour, Bucket: &bucket.MemoryOptions{},
 	})
 	if err != nil {
 		return err
@@ -146,9 +152,12 @@ func serveHost(dir string, answers io.Writer) (err error) {
 	if h.marker, err = c.Client(ctx, "marker", ""); err != nil {
 		return err
 	}
-	marked, err := h.marker.Create(ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: "marker", Mode: unix.S_IFREG})
-	if h.marked = marked.Ino; err != nil {
-		return err
+	for shard := range ident.Shard(shards) {
+		op := fsop.Create{Dir: ident.Root, Name: fmt.Sprint("marker", shard), Mode: unix.S_IFDIR, Beside: ident.NewIno(shard, 0)}
+		marked, err := h.marker.Create(ctx, fsop.User{}, op)
+		if h.marked = append(h.marked, marked.Ino); err != nil {
+			return err
+		}
 	}
 
 	mount.StopWatches()
@@ -216,14 +225,18 @@ func (h *host) read(ctx context.Context) (r reading, _ error) {
 		roundTrips, fetched = roundTrips+stats.Requests+stats.Fetches, fetched+stats.FetchedBytes
 	}
 	h.note(func() { r.Requests, r.Cost.Syncs, h.requests = h.requests, h.syncs, nil })
-	marked, err := h.marker.SetAttr(ctx, fsop.User{}, fsop.SetAttr{Ino: h.marked, MtimeNow: true})
-	if err := errors.Join(err, h.settle(ctx)); err != nil {
-		return r, err
+	var position ident.Pos // of all logs together
+	for _, ino := range h.marked {
+		marked, err := h.marker.SetAttr(ctx, fsop.User{}, fsop.SetAttr{Ino: ino, MtimeNow: true})
+		if err := errors.Join(err, h.settle(ctx)); err != nil {
+			return r, err
+		}
+		position += marked.Version
 	}
 	h.note(func() { h.syncs = 0 }) // They were the marker's.
-	r.Cost.Requests, r.Cost.Commits = len(r.Requests), int(marked.Version-h.position)-1
+	r.Cost.Requests, r.Cost.Commits = len(r.Requests), int(position-h.position)-len(h.marked)
 	r.Cost.RoundTrips, r.Cost.Fetched = int(roundTrips-h.roundTrips), int(fetched-h.fetched)
-	h.position, h.roundTrips, h.fetched = marked.Version, roundTrips, fetched
+	h.position, h.roundTrips, h.fetched = position, roundTrips, fetched
 	return r, nil
 }
 

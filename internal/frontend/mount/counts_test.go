@@ -18,13 +18,15 @@ const (
 	frameBytes, textureBytes = 640 * kib, 192 * kib
 )
 
-// costs is what each call costs, with the work that it leaves to the background. Every figure is exact. Lower one when a change
-// saves work, and raise none without a reason in the journal. journal/table-of-counts.md says how they are counted.
-var costs = []struct {
+type costRow struct {
 	name  string
 	want  cost
 	stage func(*scene) (call func())
-}{
+}
+
+// costs is what each call costs, with the work that it leaves to the background. Every figure is exact. Lower one when a change
+// saves work, and raise none without a reason in the journal. journal/table-of-counts.md says how they are counted.
+var costs = []costRow{
 	// The columns are the kernel's requests, round trips, commits, syncs on all three journals, and bytes fetched.
 
 	// Changes. The kernel has no timeouts, so it asks about every name and attribute.
@@ -73,11 +75,12 @@ var costs = []struct {
 	{"long open, unlink", cost{4, 1, 1, 6, 0}, onLongOpenFile((*scene).unlink)},
 }
 
-func TestCommonCallsCostWhatTheTableSays(t *testing.T) {
-	m := newMeter(t)
-	for _, row := range costs {
+func TestCommonCallsCostWhatTheTableSays(t *testing.T) { newMeter(t).checkCosts(costs) }
+
+func (m *meter) checkCosts(rows []costRow) {
+	for _, row := range rows {
 		if got := m.measure(row.name, row.stage); got.Cost != row.want {
-			t.Errorf("%q has %v in the table, but now has %v, with the requests %v", row.name, row.want, got.Cost, got.Requests)
+			m.t.Errorf("%q has %v in the table, but now has %v, with the requests %v", row.name, row.want, got.Cost, got.Requests)
 		}
 	}
 }
@@ -87,13 +90,16 @@ func TestCommonCallsCostWhatTheTableSays(t *testing.T) {
 func (m *meter) measure(name string, stage func(*scene) func()) reading {
 	const inARow = 5
 	var seen []cost
-	for agreed, began := 0, time.Now(); time.Since(began) < 2*time.Minute; {
-		s := &scene{meter: m, sub: fmt.Sprint(name, " ", len(seen))}
+	for tries, agreed, began := 0, 0, time.Now(); time.Since(began) < 2*time.Minute; tries++ {
+		s := &scene{meter: m, sub: fmt.Sprint(name, " ", tries)}
 		call := stage(s)
 		m.read()
 		call()
 		got, cooled := m.read(), !s.warmed.IsZero() && time.Since(s.warmed) >= mount.AttrTimeout
-		s.leave()
+		counts := s.counts == nil || s.counts()
+		if s.leave(); !counts {
+			continue
+		}
 		if len(seen) > 0 && got.Cost != seen[len(seen)-1] {
 			agreed = 0
 		}
@@ -121,6 +127,7 @@ type scene struct {
 	name   string    // the file's, from there
 	fd     int       // the file, if it is open
 	opened []int
+	counts func() bool // If set, it says after the call whether the random draws have suited the row.
 }
 
 const smallText = "bytes"
