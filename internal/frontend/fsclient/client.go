@@ -128,6 +128,7 @@ type Client struct {
 	forecast  forecast
 	trees     smallTrees
 	ticks     ticks
+	removals  removals
 	drafts    drafts
 	sequences sequences
 	spaces    spaces

@@ -64,8 +64,8 @@ func (c *Client) noteOwnChange(dir ident.Ino, version ident.Pos) {
 	})
 }
 
-// noteMade has a directory that this client has made listed at the first look-up in it.
-func (c *Client) noteMade(dir ident.Ino) {
+// listAtNextMiss has a directory listed at the next look-up that the cache cannot answer.
+func (c *Client) listAtNextMiss(dir ident.Ino) {
 	c.meta.probes.put(uint64(dir), &entry[probe]{value: probe{misses: firstMisses, needed: firstMisses}})
 }
 

@@ -1990,8 +1990,8 @@ func (z *Principal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Remove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -2005,6 +2005,7 @@ func (z *Remove) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Dismantles)
+	o = msgp.AppendBool(o, z.InTree)
 	return
 }
 
@@ -2057,6 +2058,14 @@ func (z *Remove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InTree, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InTree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2071,7 +2080,7 @@ func (z *Remove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Remove) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Only.Msgsize() + msgp.BoolSize
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Only.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 // fewHolders is the most from whom a key is recalled on a guess.
 const fewHolders = 4
 
-// RecallAhead takes files' AttrKeys from all but one client in one round, because that client seems about to change them one by one.
+// RecallAhead takes files' AttrKeys and NameKeys from all but one client in one round, because that client seems about to change them one by one.
 func (t *Table) RecallAhead(changer ident.Client, keys []fsop.Key) {
 	now := t.grantor.clock.Now()
 	t.mu.Lock()
@@ -23,7 +23,9 @@ func (t *Table) RecallAhead(changer ident.Client, keys []fsop.Key) {
 		return set.count() > fewHolders || t.recalled[key] != nil || !t.heldByOthers(key, changer)
 	})
 	for _, key := range keys { // A client that gives up its lease may still have the file open.
-		t.eachUser(key, func(at slot, _ *session) { t.mayHaveOpen(at, key.Ino) })
+		if key.Kind == fsop.KindAttr {
+			t.eachUser(key, func(at slot, _ *session) { t.mayHaveOpen(at, key.Ino) })
+		}
 	}
 	t.withdraw(keys, &Maker{Client: changer, Surrendered: keys}, now)
 }

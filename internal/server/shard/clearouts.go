@@ -20,8 +20,8 @@ const (
 	aheadPerUnlink, mostAhead = 8, 256
 )
 
-// clearOuts notices the folders that are being emptied. After a du or a find on another worker, each unlink there would wait for a
-// revocation of its own. So the leases on the next files are recalled together. A wrong guess costs their holders a look-up each.
+// clearOuts notices the folders that are being emptied. If another worker has made or seen the files, each unlink there would wait for a
+// revocation of its own. So the leases on the next files and names are recalled together. A wrong guess costs their holders a look-up each.
 type clearOuts struct {
 	mu      sync.Mutex
 	folders [7]struct {
@@ -47,10 +47,13 @@ func (c *clearOuts) count(change *fsop.Change, now clock.Instant) int {
 
 // note takes in a change that has just been logged, and whether it revokes a lease.
 func (c *clearOuts) note(o *owner, change *fsop.Change, revokes bool) {
-	if change.Remove == nil || change.Remove.IsDir {
+	if change.Remove == nil || change.Remove.IsDir && !change.Remove.InTree {
 		return
 	}
 	unlinks := c.count(change, o.host.Clock.Now())
+	if change.Remove.InTree { // Its folders may each be too small to show it.
+		unlinks = mostAhead / aheadPerUnlink
+	}
 	if !revokes || unlinks < leastCleared {
 		return
 	}
@@ -63,7 +66,7 @@ func (c *clearOuts) note(o *owner, change *fsop.Change, revokes bool) {
 			}
 			var keys []fsop.Key
 			for _, entry := range next.Entries {
-				if entry.Type != syscall.S_IFDIR && entry.Ino.Shard() == o.id {
+				if keys = append(keys, fsop.NameKey(dir, entry.Name)); entry.Type != syscall.S_IFDIR && entry.Ino.Shard() == o.id {
 					keys = append(keys, fsop.AttrKey(entry.Ino))
 				}
 			}
