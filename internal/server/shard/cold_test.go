@@ -59,15 +59,24 @@ func (w world) walk(c *fsclient.Client, dir ident.Ino, visit func(file ident.Ino
 	}
 }
 
-func TestAColdTreeIsNotReadOneGetAfterAnother(t *testing.T) {
+func TestAColdTreeIsNotReadOneGetAfterAnother(t *testing.T) { readColdTree(t, true) }
+
+func TestAColdTreeOnOneShardIsNotReadOneGetAfterAnother(t *testing.T) { readColdTree(t, false) }
+
+// readColdTree scatters the folders by having them made by a client that writes no files.
+func readColdTree(t *testing.T, scattered bool) {
 	simulate(t, simcluster.Options{Seed: 70, Shards: 64}, func(w world) {
 		const fanOut, files, size = 6, 12, 4000
 		c := w.client("writer")
-		top := w.create(c, ident.Root, "top", syscall.S_IFDIR)
+		builder := c
+		if scattered {
+			builder = w.client("builder")
+		}
+		top := w.create(builder, ident.Root, "top", syscall.S_IFDIR)
 		for i := range fanOut {
-			middle := w.create(c, top, fmt.Sprint(i), syscall.S_IFDIR)
+			middle := w.create(builder, top, fmt.Sprint(i), syscall.S_IFDIR)
 			for j := range fanOut {
-				leaf := w.create(c, middle, fmt.Sprint(j), syscall.S_IFDIR)
+				leaf := w.create(builder, middle, fmt.Sprint(j), syscall.S_IFDIR)
 				for k := range files {
 					file := w.create(c, leaf, fmt.Sprint(k), syscall.S_IFREG)
 					w.write(c, file, 0, noise(uint64(file.Born()), size))
@@ -96,6 +105,9 @@ func TestAColdTreeIsNotReadOneGetAfterAnother(t *testing.T) {
 		// Two reads in one pack would be related, and folders fall on shards at random.
 		seen := map[ident.Shard]bool{}
 		for below := range slices.Chunk(found, fanOut*files) {
+			if !scattered {
+				break
+			}
 			file := below[max(0, slices.IndexFunc(below, func(file ident.Ino) bool { return !seen[file.Shard()] }))]
 			seen[file.Shard()] = true
 			read(file)
