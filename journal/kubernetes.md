@@ -60,3 +60,6 @@ After each step a mount outside the guest saw new lines, and could not take the 
 
 A project's credential gave its pod that project alone, and a link to `/etc` as the folder was refused in the pod's events. With the nodes frozen, a pod was deleted in 8 s. One with a `subPath` stayed until they woke. The kubelet
 looks at that path itself, which is the likely cause.
+
+The test of a volume that is asked for while the cluster is away first waited for `ls` to hang, and took that for the end of the leases. One run in twelve published the volume, rightly, from a lease on the name that still ran.
+Another mount now makes that folder.

@@ -198,11 +198,13 @@ func TestPodsEndWhileTheClusterIsAwayAndLeaveNoMount(t *testing.T) {
 	h := f.startHost()
 	h.startDriver("")
 	h.publish(h.request("running", "/", f.client))
-	h.run("mkdir pods/running/shot")
+	other, _ := f.issue("other")
+	h.publish(h.request("maker", "/", other))
+	h.run("mkdir pods/maker/shot") // So the first mount has no lease on the name, and must ask.
+	h.unpublish("maker")
 	if err := f.cluster.Fault(t.Context(), devcluster.Pause, "nodes"); err != nil {
 		t.Fatal(err)
 	}
-	f.await("the leases have lapsed", func() bool { _, ok := h.try("timeout -s KILL 1 ls pods/running/shot"); return !ok })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if _, err := h.NodePublishVolume(ctx, h.request("late", "/shot", f.client)); status.Code(err) != codes.DeadlineExceeded {
