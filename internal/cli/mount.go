@@ -92,6 +92,9 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	// --save-on-close writes a frame in small pieces many times as fast. It is off because a write that has returned is then lost
 	// if its worker dies. Turn it on for jobs that check close, and are run again if their worker fails. See journal/save-on-close.md.
 	flags.BoolVar(&o.SaveOnClose, saveOnCloseFlag, false, "let a write return before it is saved, which close and fsync then wait for; a worker that dies or is cut off can lose the last writes to its open files; "+devcluster.SaveOnCloseVariable+"=1 does the same")
+	// --ask-names leaves a guest that is paused nothing old to answer from but folders' attributes and busy folders' names. It is off because a
+	// program then starts several times as slowly. Turn it on where a hypervisor pauses workers for seconds. See journal/kept-names.md.
+	flags.BoolVar(&o.AskNames, "ask-names", false, "have the kernel keep no absent names, which slows the start of programs; for virtual machines that are paused for seconds at a time")
 	flags.BoolVar(&o.AllowOther, "allow-other", os.Geteuid() == 0, "let all users in, subject to permissions; the default for root")
 	flags.Var(&maxMemory, "max-memory", "keep the whole process within this size, with at most a third of it for --cache-memory")
 	flags.Lookup("max-memory").DefValue = ""

@@ -17,14 +17,16 @@ The kernel then discards a reply that is still on its way. And the reply that br
 
 A mount that is frozen drops nothing. So files and open folders now get no timeout at all, unless they are immutable.
 
+A mount of root's now gives no program a timeout at all. [A real-time thread of its own](../kept-names.md#the-voucher) takes that of a folder.
+
 ## What is left
-Other folders keep their timeouts, and a job can hold one by `O_PATH` or as its working folder. If that job and its mount both stall for over a second, the attributes stay for up to 1 s from when it wakes, or until the mount runs again. After a suspend, which the kernel's timeouts do not count, they stay until the mount's next round, within 0.2 s.
+On a mount that cannot vouch, or has `--ask-names`, folders that are not open keep their timeouts, and a job can hold one by `O_PATH` or as its working folder. If that job and its mount both stall for over a second, the attributes stay for up to 1 s from when it wakes, or until the mount runs again. After a suspend, which the kernel's timeouts do not count, they stay until the mount's next round, within 0.2 s.
 A path is right at once, since each look-up renews the attributes.
 
-No fix is possible while there are timeouts: `fuse_update_get_attr` answers `fstat` from the inode whenever its time has not come, and runs no code of the mount's. Without them each step of a path costs a request, and [render night does not keep up](../names.md). That figure is of timeouts on names. Render night was not run without those on attributes, for want of a large enough machine.
+No fix is possible while programs get timeouts: `fuse_update_get_attr` answers `fstat` from the inode whenever its time has not come, and runs no code of the mount's. Without them each step of a path costs a request, and [render night does not keep up](../names.md). That figure is of timeouts on names. Render night was not run without those on attributes, for want of a large enough machine.
 
 ## Tests
-`TestACallerThatWakesLateKeepsNoOldAttributes` and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`, and `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes` with its twin for an open folder. `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld` is expected to fail.
+`TestACallerThatWakesLateKeepsNoOldAttributes` and `TestACallerThatOutsleepsTheLeaseKeepsNoOldAttributes`, and `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes` with its twin for an open folder. `TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld` passes by the voucher. Its twin for a user's mount, `TestACallerThatIsFrozenWithAUsersMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld`, is expected to fail.
 
 ## Cost
 Each `stat`, `fstat` or `open` of a file takes one more request, and so does each step of a path through an open folder. The mount answers those from its own cache. Each timeout ends with a notification. Render night takes [roughly a tenth more processor time](../cost-of-the-fixes.md) for it.

@@ -14,7 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 )
 
-// The one exception to names.go: the name of a directory that many paths go through gets a short timeout, under the
+// An exception to names.go: the name of a directory that many paths go through gets a short timeout, under the
 // directory's access lease, which every change of that name revokes. It is never dropped. A revocation, or this mount's own
 // change, waits until each caller has been seen to start it, and then until it has run out. That takes no lock in the kernel.
 //
@@ -42,6 +42,7 @@ var folderTimeout = 100 * time.Millisecond
 // busyFolder is guarded by node.mu.
 type busyFolder struct {
 	walks      int
+	visits     int // like walks, with longer pauses
 	walkedAt   clock.Instant
 	restsUntil clock.Instant
 	unstarted  int           // timeouts that a caller may not have started yet
@@ -58,34 +59,42 @@ type timedName struct {
 type lastGrant struct {
 	timed   *node // whose name got a timeout in the thread's last reply, which it may not have started
 	written bool  // that reply has been
+	lasting bool
 	grants  uint64
 }
 
 // leasesIfBusy counts a look-up. If the reply may have a timeout, it returns the leases for that, the directory's own first.
-func (ns *names) leasesIfBusy(t *trail, n *node, at place) []fsclient.Lease {
+// It also reports whether the name is worth making last.
+func (ns *names) leasesIfBusy(t *trail, n *node, at place) (_ []fsclient.Lease, lasting bool) {
 	if !n.isDir || !t.caller.IsVisible() {
-		return nil
+		return nil, false
 	}
+	squashes := ns.client.Facts().SquashRoot
 	now := leaseClock.Now()
 	n.mu.Lock()
 	if n.walks++; now.Sub(n.walkedAt) > 2*folderTimeout {
 		n.walks = 0
 	}
-	busy := n.walks >= busyAfter && now >= n.restsUntil
+	if n.visits++; now.Sub(n.walkedAt) > heldFor {
+		n.visits = 0
+	}
+	// A call of access is judged at its look-up if root is squashed or the folder immutable. An immutable parent's attributes are no gate.
+	lasting = n.visits >= lastsAfter && ns.voucher.isOn() && !squashes && n.immutableAt.Load() == 0 && at.dir.immutableAt.Load() == 0
+	busy := (lasting || n.walks >= busyAfter) && now >= n.restsUntil
 	n.walkedAt = now
 	n.mu.Unlock()
 	if !busy {
-		return nil
+		return nil, false
 	}
 	_, own := ns.client.CachedAccess(n.ino)
-	if !ns.client.Facts().SquashRoot {
-		return []fsclient.Lease{own}
+	if !squashes {
+		return []fsclient.Lease{own}, lasting
 	}
 	// The kernel would let root use the name unchecked.
 	if parent, lease := ns.client.CachedAccess(at.dir.ino); openToAll(&parent, unix.X_OK) {
-		return []fsclient.Lease{own, lease}
+		return []fsclient.Lease{own, lease}, false
 	}
-	return nil
+	return nil, false
 }
 
 // clearNameTimeout needs ns.mu.
@@ -97,7 +106,7 @@ func (ns *names) clearNameTimeout(n *node) {
 }
 
 // grantName returns the timeout for a name, and records it. A revocation then either shows in a lease, or finds the record.
-func (ns *names) grantName(t *trail, n *node, at place, name fsclient.Lease, access []fsclient.Lease, deadline clock.Instant) time.Duration {
+func (ns *names) grantName(t *trail, n *node, at place, name fsclient.Lease, access []fsclient.Lease, lasting bool, deadline clock.Instant) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.started() // a reply that came too late
@@ -112,11 +121,17 @@ func (ns *names) grantName(t *trail, n *node, at place, name fsclient.Lease, acc
 	if timeout < folderTimeout || name.Until() <= deadline || leaseClock.Now() < n.restsUntil {
 		return 0
 	}
+	if lasting = lasting && ns.voucher.isOn(); !ns.horizon.admit(tenure.Until(), lasting) {
+		return 0
+	} else if lasting {
+		ns.noteLasting(n)
+		timeout = forever
+	}
 	ns.clearNameTimeout(n)
 	n.timedAt, n.timedSerial = at.slot(), ns.sightings.Add(1)
 	ns.timed[n.timedAt], ns.running[n] = n, tenure
 	n.unstarted++
-	t.lastGrant = lastGrant{timed: n, grants: t.grants + 1}
+	t.lastGrant = lastGrant{timed: n, lasting: lasting, grants: t.grants + 1}
 	t.save()
 	return timeout
 }
@@ -143,7 +158,9 @@ func (t *trail) started() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.unstarted--
-		t.timed, n.nameExpiry = nil, leaseClock.Now().Add(folderTimeout+kernelTick)
+		if t.timed = nil; !t.lasting {
+			n.nameExpiry = leaseClock.Now().Add(folderTimeout + kernelTick)
+		}
 	}
 }
 
@@ -170,6 +187,19 @@ func (t *trail) hasStarted(n *node, hasRun func() bool) bool {
 func (ns *names) awaitName(ctx context.Context, n *node) error {
 	n.mu.Lock()
 	n.restsUntil = leaseClock.Now().Add(restFor)
+	n.mu.Unlock()
+	if err := ns.endLasting(ctx, n); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	expiry := n.nameExpiry
+	n.mu.Unlock()
+	return sleepUntil(ctx, max(expiry, ns.inheritedNames))
+}
+
+// awaitStarts returns once each caller that has been given a timeout for a directory's name has started it.
+func (ns *names) awaitStarts(ctx context.Context, n *node) error {
+	n.mu.Lock()
 	unstarted := n.unstarted
 	n.mu.Unlock()
 	for _, known := range ns.trails.Range {
@@ -183,10 +213,7 @@ func (ns *names) awaitName(ctx context.Context, n *node) error {
 			}
 		}
 	}
-	n.mu.Lock()
-	expiry := n.nameExpiry
-	n.mu.Unlock()
-	return sleepUntil(ctx, max(expiry, ns.inheritedNames))
+	return nil
 }
 
 func sleepUntil(ctx context.Context, end clock.Instant) error {
@@ -224,6 +251,9 @@ func (ns *names) awaitNamesUnder(dir *node) {
 // awaitLapsedNames comes between reading a directory's attributes and giving them to the kernel. It waits out the timeouts
 // that have outlived their lease, of the names in the directory and of its own, which would go along if it were moved.
 func (ns *names) awaitLapsedNames(ctx context.Context, dir ident.Ino) error {
+	if ns.horizon.leasesStand() {
+		return sleepUntil(ctx, ns.inheritedNames)
+	}
 	now := leaseClock.Now()
 	return ns.awaitNames(ctx, func(n *node, tenure *fsclient.Tenure) bool {
 		return tenure.Until() <= now && (n.ino == dir || n.parent != nil && n.parent.ino == dir) && RuleAwaitLapsedName.Kept()
@@ -241,12 +271,17 @@ func (ns *names) forgetEndedNames() {
 	ns.mu.RUnlock()
 	for _, n := range running {
 		n.mu.Lock()
-		if n.unstarted == 0 && n.nameExpiry < leaseClock.Now() {
-			ns.mu.Lock()
-			delete(ns.running, n)
-			ns.mu.Unlock()
-		}
+		ns.mu.Lock()
+		ns.dropIfEnded(n)
+		ns.mu.Unlock()
 		n.mu.Unlock()
+	}
+}
+
+// dropIfEnded needs n.mu and ns.mu.
+func (ns *names) dropIfEnded(n *node) {
+	if n.unstarted == 0 && n.nameExpiry < leaseClock.Now() && n.lasting.record == nil {
+		delete(ns.running, n)
 	}
 }
 

@@ -66,9 +66,9 @@ var costs = []costRow{
 	{"fresh frame, reads of 32 KiB", cost{26, 3, 0, 0, frameBytes}, firstRead(frameBytes, 32*kib)},
 
 	// Repeated calls on another mount's file, two folders down, where the kernel caches as usual.
-	{"warm stat", cost{4, 0, 0, 0, 0}, warm((*scene).statAt)},
-	{"warm failed look-up", cost{3, 0, 0, 0, 0}, warm((*scene).miss)},
-	{"warm open, read, close", cost{8, 0, 0, 0, 0}, warm((*scene).readWhole)},
+	{"warm stat", cost{2, 0, 0, 0, 0}, warm((*scene).statAt)},
+	{"warm failed look-up", cost{0, 0, 0, 0, 0}, warm((*scene).miss)},
+	{"warm open, read, close", cost{6, 0, 0, 0, 0}, warm((*scene).readWhole)},
 
 	// These come last, since the owner purges unlinked files at a time of its own.
 	{"unlink", cost{4, 1, 1, 6, 0}, onOpenFile((*scene).unlink)},

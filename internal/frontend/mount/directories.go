@@ -247,7 +247,11 @@ func (ops *nameOps) readdir(r *request, dir *node) error {
 	if handleID(r) == restartHandle {
 		return unix.EACCES
 	}
-	return replyListing(r, ops.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino }, ops.trailOf(r.Thread()).listing.begin(r, dir))
+	note := ops.trailOf(r.Thread()).listing.begin(r, dir)
+	if note != nil { // The look-ups that complete this listing must be seen.
+		ops.keepNoNames()
+	}
+	return replyListing(r, ops.client, dir.ino, func(ino ident.Ino) ident.Ino { return ino }, note)
 }
 
 // replyListing answers a READDIR. shown turns an inode's number into the one that programs see. note, unless nil, is told of each entry.

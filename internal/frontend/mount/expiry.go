@@ -20,9 +20,20 @@ var RuleUntimedFirst = rule.Declare("the reply that brings an inode gives it no 
 // leave it out, so that a file stands for a folder.
 var RuleUntimedAttrs = rule.Declare("the attributes of files and of open folders get no timeout")
 
-// mayHaveTimeout is true only for a folder that is not open. Without those timeouts, each step of a path would cost another request.
-func (n *node) mayHaveTimeout() bool {
+// mayHaveTimeout is true only for a folder. Without those timeouts, each step of a path would cost another request. A program gets one
+// only from a mount that cannot vouch, and not for an open folder. A squashed root's access to an open folder is judged by the mount.
+func (attrs *attributes) mayHaveTimeout(n *node, vouched bool) bool {
+	switch {
+	case vouched:
+		return attrs.voucher.isOn() && (!n.hasOpens.Load() || attrs.timesOpenFolders())
+	case n.isDir && attrs.voucher.state.Load() != vouchesNot && RuleVouch.Kept():
+		return false
+	}
 	return n.isDir && !n.hasOpens.Load() || !RuleUntimedAttrs.Kept()
+}
+
+func (attrs *attributes) timesOpenFolders() bool {
+	return attrs.voucher.isOn() && !attrs.client.Facts().SquashRoot
 }
 
 // expiryMargin is how long before its lease a timeout is due, which leaves time to drop it.

@@ -25,8 +25,8 @@ import (
 
 // findsOldName has a rename a busy folder while a caller on b has yet to start a timeout for its name. The caller starts it
 // after a while, or only once the rename has given up on b's lease. It reports whether b then finds the old name.
-func findsOldName(t *testing.T, outlastsLease bool, omitted ...*rule.Rule) bool {
-	a, b := twoMounts(t, append(omitted, mount.RuleNoGates, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
+func findsOldName(t *testing.T, outlastsLease bool, mode []*rule.Rule, omitted ...*rule.Rule) bool {
+	a, b := twoMounts(t, append(slices.Concat(mode, omitted), mount.RuleNoGates, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
 	for try := range 10 { // a slow machine may let the timeout run out
 		old := fmt.Sprint("old", try)
 		a.mkdirs(old)
@@ -63,26 +63,37 @@ func findsOldName(t *testing.T, outlastsLease bool, omitted ...*rule.Rule) bool 
 	return false
 }
 
-func TestARenameWaitsOutABusyFoldersName(t *testing.T) {
-	wantEqual(t, "whether the old name was found", findsOldName(t, false), false)
+// busyAndLasting runs a test on a mount that gives busy folders' names a timeout, and on one that makes them last.
+func busyAndLasting(t *testing.T, test func(t *testing.T, mode ...*rule.Rule)) {
+	t.Parallel()
+	t.Run("busy", func(t *testing.T) { test(t, mount.RuleKeepNames) })
+	t.Run("lasting", func(t *testing.T) { test(t) })
 }
+
+func wantOldName(t *testing.T, outlastsLease bool, omitted ...*rule.Rule) {
+	busyAndLasting(t, func(t *testing.T, mode ...*rule.Rule) {
+		wantEqual(t, "whether the old name was found", findsOldName(t, outlastsLease, mode, omitted...), omitted != nil)
+	})
+}
+
+func TestARenameWaitsOutABusyFoldersName(t *testing.T) { wantOldName(t, false) }
 
 // This also shows that a busy folder's name is cached, which no other test would notice.
 func TestWithoutWaitingABusyFoldersNameIsStale(t *testing.T) {
-	wantEqual(t, "whether the old name was found", findsOldName(t, false, mount.RuleAwaitName), true)
+	wantOldName(t, false, mount.RuleAwaitName)
 }
 
-func TestACallerThatOutsleepsTheLeaseRevivesNoName(t *testing.T) {
-	wantEqual(t, "whether the old name was found", findsOldName(t, true), false)
-}
+func TestACallerThatOutsleepsTheLeaseRevivesNoName(t *testing.T) { wantOldName(t, true) }
 
 func TestWithoutAwaitingLapsedNamesALateCallerRevivesOne(t *testing.T) {
-	wantEqual(t, "whether the old name was found", findsOldName(t, true, mount.RuleAwaitLapsedName), true)
+	wantEqual(t, "whether the old name was found", findsOldName(t, true, []*rule.Rule{mount.RuleKeepNames}, mount.RuleAwaitLapsedName), true)
 }
 
 // b's rename takes its first name from the kernel's cache, and so leaves no trail.
-func TestOnlyOneWorkerClaimsABusyFolder(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleShortFolderTimeout)
+func TestOnlyOneWorkerClaimsABusyFolder(t *testing.T) { busyAndLasting(t, claimBusyFolder) }
+
+func claimBusyFolder(t *testing.T, mode ...*rule.Rule) {
+	a, b := twoMounts(t, append(mode, mount.RuleNoGates, mount.RuleShortFolderTimeout)...)
 	a.mkdirs("task")
 	for range 50 {
 		b.stat("task")
@@ -291,8 +302,10 @@ func findsInheritedName(a, b folder, try int) (found bool, took time.Duration) {
 	return err == nil, time.Since(began)
 }
 
-func TestASuccessorWaitsOutABusyFoldersName(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleShortFolderTimeout, mount.RuleFollow)
+func TestASuccessorWaitsOutABusyFoldersName(t *testing.T) { busyAndLasting(t, wantNoInheritedName) }
+
+func wantNoInheritedName(t *testing.T, mode ...*rule.Rule) {
+	a, b := withKeeper(t, append(mode, mount.RuleShortFolderTimeout, mount.RuleFollow)...)
 	for try := range 3 {
 		found, _ := findsInheritedName(a, b, try)
 		wantEqual(t, "whether the old name was found", found, false)
@@ -300,7 +313,7 @@ func TestASuccessorWaitsOutABusyFoldersName(t *testing.T) {
 }
 
 func TestWithoutAwaitingThePredecessorABusyFoldersNameIsStale(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleShortFolderTimeout, mount.RuleFollow, mount.RuleAwaitPredecessor)
+	a, b := withKeeper(t, mount.RuleShortFolderTimeout, mount.RuleFollow, mount.RuleKeepNames, mount.RuleAwaitPredecessor)
 	wantStale(t, func(try int) (bool, time.Duration) { return findsInheritedName(a, b, try) })
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -26,6 +25,11 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil
 	}
+	if n.isDir && !ops.horizon.leasesStand() { // for the replies that do not come to awaitParent
+		if err := ops.awaitLapsedNames(r.Context(), n.ino); err != nil {
+			return err
+		}
+	}
 	if answerCutOffUtility(ops, r, n) {
 		return nil
 	}
@@ -37,7 +41,7 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 		if err == nil && onlyWalks(r, call) {
 			if attr, err = ops.withFreshAccess(r.Context(), attr); err != nil {
 				return err
-			} else if _, err = ops.prepareToShow(r, n, &attr); err != nil {
+			} else if _, err = ops.prepareToShow(r, n, &attr, edition{}); err != nil {
 				return err
 			}
 			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
@@ -48,12 +52,12 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 	if err != nil {
 		return err
 	}
-	if right, err := ops.prepareToShow(r, n, &inode.Attr); err != nil {
+	if right, err := ops.prepareToShow(r, n, &inode.Attr, editionOf(&inode.Attr, lease)); err != nil {
 		return err
 	} else if !right {
 		lease = fsclient.Lease{}
 	}
-	out, above := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, ops.leasesAbove(n)
+	out, shown := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, leasedAttr{&inode.Attr, lease, ops.leasesAbove(n)}
 	if needsLink(r, &inode.Attr) {
 		out.Nlink = 1
 		r.Reply(fusedev.Bytes(&out))
@@ -63,20 +67,23 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 		r.Reply(fusedev.Bytes(&out))
 		return nil
 	}
-	r.ReplyCached(fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-		out.SetTimeout(ops.grantAttr(n, lease, above, deadline))
-		return out.Timeout() > 0
-	})
+	if n.isDir && ops.voucher.isOn() && lease.Until() != 0 && !ops.isMover(r) && n.isAskedAgain() {
+		ops.vouchFor(r, n, shown)
+	}
+	ops.replyAttr(r, n, shown, false)
 	return nil
 }
 
 // prepareToShow comes before a GETATTR is answered with attributes. It judges a call of access by them, has the kernel take their
-// mode and owners, and then does what awaitParent does.
-func (ops *nameOps) prepareToShow(r *request, n *node, attr *fsop.Attr) (right bool, _ error) {
+// mode and owners, waits at the gate, and then does what awaitParent does.
+func (ops *nameOps) prepareToShow(r *request, n *node, attr *fsop.Attr, now edition) (right bool, _ error) {
 	if err := checkAccessCall(ops.client, r, attr); err != nil {
 		return false, err
 	}
 	if err := ops.settleAccess(r, n, attr); err != nil {
+		return false, err
+	}
+	if err := ops.awaitGate(r, n, now); err != nil {
 		return false, err
 	}
 	return ops.awaitParent(r, n, attr)

@@ -61,6 +61,8 @@ func (im *immutables) keepsNameOf(attr *fsop.Attr) bool {
 func (im *immutables) attrTimeout(n *node, attr *fsop.Attr) time.Duration {
 	if !im.keepsNameOf(attr) || !attr.IsDir() && attr.Nlink != 1 {
 		return 0
+	} else if !n.gate.isOpenAt(edition{}) && RuleGateTimeout.Kept() { // It has names from before.
+		return 0
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

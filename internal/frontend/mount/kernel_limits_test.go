@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -29,7 +30,7 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	knownbug.Open(t, "U7", "scratch: no such file or directory")
 	needRoot(t)
-	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates)
+	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates, mount.RuleLastSoon)
 	walk := func(f folder, name string) error { return unix.Stat(f.path(name), new(unix.Stat_t)) }
 	t.Run("before the move", func(t *testing.T) {
 		a, b := inNewFolder(t, renamer, walker)
@@ -232,8 +233,19 @@ func TestGetcwdFollowsTheMoveOfAFolderThatHasLongBeenIdle(t *testing.T) {
 }
 
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld(t *testing.T) {
-	knownbug.OnRequest(t, "N26")
+	needKeptNames(t)
+	t.Parallel()
 	wantFreshFolderAfterAFreeze(t, unix.O_PATH)
+}
+
+func TestWithoutVouchingAFrozenCallerKeepsAFoldersOldAttributes(t *testing.T) {
+	t.Parallel()
+	wantEqual(t, "the mode", folderModeAfterAFreeze(t, unix.O_PATH, mount.RuleVouch), 0o755)
+}
+
+func TestACallerThatIsFrozenWithAUsersMountKeepsNoOldAttributesOfAFolderThatIsOnlyHeld(t *testing.T) {
+	knownbug.OnRequest(t, "N26")
+	wantFreshFolderAfterAFreeze(t, unix.O_PATH, mount.RuleHandles)
 }
 
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAnOpenFolder(t *testing.T) {
@@ -241,11 +253,15 @@ func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributesOfAnOpenFolder(t *te
 	wantFreshFolderAfterAFreeze(t, os.O_RDONLY)
 }
 
-func wantFreshFolderAfterAFreeze(t *testing.T, flags int) {
-	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr))
+func wantFreshFolderAfterAFreeze(t *testing.T, flags int, omitted ...*rule.Rule) {
+	wantEqual(t, "the mode", folderModeAfterAFreeze(t, flags, omitted...), 0o600)
+}
+
+func folderModeAfterAFreeze(t *testing.T, flags int, omitted ...*rule.Rule) uint32 {
+	a, b := inNewFolder(t, startMount(t), startMount(t, append(omitted, mount.RuleNoGates, mount.RuleExpireAttr, mount.RuleDropAttr)...))
 	a.mkdirs("frame")
 	b.open("frame", flags)
-	wantEqual(t, "the mode", frameModeAfterWaking(a, b, outsleepTheLease), 0o600)
+	return frameModeAfterWaking(a, b, outsleepTheLease)
 }
 
 func TestACallerThatIsFrozenWithItsMountKeepsNoOldAttributes(t *testing.T) {

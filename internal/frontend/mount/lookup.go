@@ -16,6 +16,9 @@ import (
 // replyToLookup is where tests hold a reply back.
 var replyToLookup = (*request).ReplyCached
 
+// aroundKeeping is the same for an absent name, before and after that is recorded.
+var aroundKeeping = func(_ *request, keep func() bool) bool { return keep() }
+
 func (ops *nameOps) lookup(r *request, dir *node) error {
 	_, rest := fusedev.Parse[fuse.InHeader](r)
 	name, _ := fusedev.CutName(rest)
@@ -26,6 +29,10 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	trail.takeMove()
 	defer trail.told()
 	immutableAt := ident.Pos(dir.immutableAt.Load())
+	if trail.caller == 0 { // No folder's name could be kept for it, and then a vouched timeout would never be of use.
+		ops.keepNoNames()
+	}
+	quiet, quietLease := ops.gates.quietEdition(dir)
 	found, err := ops.client.Lookup(r.Context(), dir.ino, name)
 	if err != nil {
 		return err
@@ -46,6 +53,8 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 		ops.saw(trail, at, 0, false)
 		if finalIn != nil {
 			ops.immutables.replyAbsent(r, finalIn)
+		} else if aroundKeeping(r, func() bool { return ops.gates.keep(at, quiet, quietLease) }) {
+			r.ReplySmall(fusedev.Bytes(&fuse.EntryOut{EntryValid: uint64(forever.Seconds())})) // The gate makes a deadline needless.
 		} else {
 			r.ReplySmall(fusedev.Bytes(&fuse.EntryOut{}))
 		}
@@ -112,16 +121,22 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 		return nil
 	}
 	var nameLeases []fsclient.Lease
+	var lasting bool
 	if timed && !barred {
-		nameLeases = ops.leasesIfBusy(trail, child, at)
+		nameLeases, lasting = ops.leasesIfBusy(trail, child, at)
+	}
+	shown, nameLease := leasedAttr{&inode.Attr, lease, ops.leasesAbove(child)}, found.Lease
+	if nameLeases != nil && ops.voucher.isOn() && !ops.isMover(r) {
+		lasting = ops.vouchFor(r, child, shown) && lasting
+	} else if lasting = false; child.isDir {
+		child.noteUntimedName()
 	}
 	ops.saw(trail, at, child.id, barred)
 	out := ops.identity.Generation.entry(child.id, &inode.Attr)
-	above, nameLease := ops.leasesAbove(child), found.Lease
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
-		out.SetAttrTimeout(ops.grantAttr(child, lease, above, deadline))
+		out.SetAttrTimeout(ops.grantAttr(child, shown, false, deadline))
 		if out.SetEntryTimeout(0); nameLeases != nil {
-			out.SetEntryTimeout(ops.grantName(trail, child, at, nameLease, nameLeases, deadline))
+			out.SetEntryTimeout(ops.grantName(trail, child, at, nameLease, nameLeases, lasting, deadline))
 		}
 		return out.AttrTimeout() > 0 || out.EntryTimeout() > 0
 	})

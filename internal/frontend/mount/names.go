@@ -16,8 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// No name gets a timeout, present or absent, but those of busyfolders.go and immutable.go. The kernel asks at each step of a path, and the
-// client's cache answers under its leases. So no name has to be dropped, and each answer serves one caller only.
+// No name gets a timeout but those of absent.go, busyfolders.go and immutable.go. The kernel asks about each other step of a path,
+// and the client's cache answers under its leases. So no name has to be dropped, and each such answer serves one caller only.
 
 // names knows which nodes the kernel has, under which names, and what each thread was last told of them. It moves the
 // kernel's directories after other mounts have. It knows nothing of attributes, sizes, pages or handles.
@@ -26,6 +26,9 @@ type names struct {
 	nodeIDs
 	state         *State
 	refreshOwners func(dir *node) // for each directory that it follows
+	voucher       *voucher
+	gates         gates
+	horizon       horizon
 
 	sightings atomic.Uint64 // numbers the answers to look-ups
 	trails    sync.Map      // a *trail for each thread.ID
@@ -48,9 +51,10 @@ type names struct {
 	movers  map[thread.ID]*node        // what each is to move
 }
 
-func newNames(shared *services, state *State, refreshOwners func(*node)) *names {
+func newNames(shared *services, state *State, voucher *voucher, refreshOwners func(*node)) *names {
 	return &names{
-		services: shared, state: state, refreshOwners: refreshOwners,
+		services: shared, state: state, refreshOwners: refreshOwners, voucher: voucher,
+		gates:   gates{services: shared, voucher: voucher, ledger: state.ledger},
 		nodes:   map[fusedev.NodeID]*node{},
 		inodes:  map[ident.Ino][]*node{},
 		placed:  map[slot]*node{},

@@ -21,6 +21,12 @@ var RuleNoGates = rule.Declare("no test holds a request up")
 // RuleShortFolderTimeout is for staging races. Without it, a busy folder's name gets LongFolderTimeout.
 var RuleShortFolderTimeout = rule.Declare("a busy folder's timeout is short")
 
+// RuleLastSoon is for staging a look-up of a folder. Without it, a name lasts only from when it would be busy.
+var RuleLastSoon = rule.Declare("a folder's name lasts after a few look-ups")
+
+// RuleKeepNames stands for leaving out --ask-names.
+var RuleKeepNames = rule.Declare("the kernel keeps names")
+
 // LongFolderTimeout is long enough for a test on a busy machine to see a name in the kernel's cache.
 const LongFolderTimeout = time.Second
 
@@ -37,10 +43,15 @@ const (
 	AtWrite      = "write"       // before a write, with its offset for a name
 	AtReply      = "reply"       // between making the reply to a look-up and writing it, which is like a caller that wakes late
 	AtTimedReply = "timed-reply" // the same, for a reply that gives the name a timeout
+	AtMiss       = "miss"        // between finding a name absent and recording that the kernel keeps it
+	AtKeptMiss   = "kept-miss"   // between that and the reply
 )
 
 // AfterRelease is no gate. Its file, with the name "file", is made whenever a release is over.
 const AfterRelease = "released"
+
+// Tally is no gate. If its file exists, each look-up of its name adds a byte.
+const Tally = "tally"
 
 // GatePath returns the file of a gate of the mount on a folder.
 func GatePath(mountDir, point, name string) string {
@@ -62,6 +73,12 @@ func passGate(r *request, point string, nameAt int) {
 	gate, unique := GatePath(os.Args[1], point, name), fmt.Sprint(r.Unique)
 	if point == AtChange {
 		_ = os.WriteFile(gate+".request-"+unique, nil, 0o644)
+	}
+	if point == AtLookup {
+		if tally, err := os.OpenFile(GatePath(os.Args[1], Tally, name), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+			_, _ = tally.WriteString("+")
+			_ = tally.Close()
+		}
 	}
 	if !isShut(gate) {
 		return
@@ -103,6 +120,15 @@ func init() {
 
 	afterStart = func(r *request) { passGate(r, AtRun, 0) }
 
+	aroundKeeping = func(r *request, keep func() bool) bool {
+		passGate(r, AtMiss, 0)
+		kept := keep()
+		if kept {
+			passGate(r, AtKeptMiss, 0)
+		}
+		return kept
+	}
+
 	release := operations[fusedev.Release]
 	operations[fusedev.Release] = func(fs *fileSystem, r *request, n *node) error {
 		err := release(fs, r, n)
@@ -130,6 +156,8 @@ func init() {
 	}
 
 	if slices.Contains(os.Args, RuleShortFolderTimeout.Name()) {
-		folderTimeout = LongFolderTimeout
+		folderTimeout, lastsAfter = LongFolderTimeout, busyAfter
+	} else if slices.Contains(os.Args, RuleLastSoon.Name()) {
+		lastsAfter = busyAfter
 	}
 }

@@ -63,7 +63,9 @@ func (ops *nameOps) opendir(r *request, dir *node) error {
 		ops.addOpen(dir, r.Unique, folderRecords.Add(ops.state.ledger, folderRecord{r.Unique, dir.id}))
 	}
 	ops.mu.Unlock()
-	_ = ops.conn.DropAttr(dir.id) // An open folder has no timeout. The caller holds it, so the kernel has it.
+	if !ops.timesOpenFolders() {
+		_ = ops.conn.DropAttr(dir.id) // The caller holds it, so the kernel has it.
+	}
 	if err := ops.coverOwners(r.Context(), dir); err != nil {
 		ops.removeOpen(dir, r.Unique)
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,8 +84,12 @@ func TestWithoutAwaitingItsStartATimeoutFollowsARename(t *testing.T) {
 }
 
 func forEachOvertaking(t *testing.T, judge func(t *testing.T, stale int), omittedThere []*rule.Rule, omitted ...*rule.Rule) {
+	busyAndLasting(t, func(t *testing.T, mode ...*rule.Rule) { overtake(t, judge, omittedThere, slices.Concat(mode, omitted)) })
+}
+
+func overtake(t *testing.T, judge func(t *testing.T, stale int), omittedThere, omitted []*rule.Rule) {
 	t.Parallel()
-	omitted = append(omitted, mount.RulePromptForAll, mount.RuleShortFolderTimeout)
+	omitted = slices.Clip(append(omitted, mount.RulePromptForAll, mount.RuleShortFolderTimeout))
 	mounts := func(t *testing.T) (a, b folder) {
 		t.Parallel()
 		return inNewFolder(t, startMount(t, omittedThere...), startMount(t, omitted...))

@@ -246,7 +246,7 @@ func (fs *fileSystem) answerOwnGetattr(r *request, n *node) {
 		r.Fail(unix.ESTALE)
 		return
 	}
-	if fs.answerPush(r, n) {
+	if fs.voucher.answer(r, n) || fs.answerPush(r, n) {
 		return
 	}
 	n.mu.Lock()

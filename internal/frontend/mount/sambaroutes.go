@@ -104,6 +104,7 @@ func (ns *names) noteRoute(r *request, t *trail, at place, inode *fsop.Inode) {
 		if c := ns.sambaCallOf(r); c != nil {
 			rs.ofSamba = true
 			ns.servesSamba.Store(true)
+			ns.keepNoNames()
 			for _, f := range c.open { // A predecessor may have answered the first steps.
 				if f.IsLink {
 					target, _ := ns.client.Readlink(r.Context(), ident.Ino(f.Ino)) // It may have been removed since.
@@ -240,6 +241,7 @@ func (ns *names) restoreRoutes() {
 		rs.add(&route{routeRecord: saved, record: record})
 		rs.mu.Unlock()
 		ns.servesSamba.Store(true)
+		ns.keepNoNames()
 	}
 	for record, saved := range sambaOpenRecords.All(ns.state.ledger) {
 		rs := &ns.trailOf(saved.Thread).routes

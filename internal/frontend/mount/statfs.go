@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
@@ -65,6 +66,8 @@ func isCutOffUtility(client *fsclient.Client, r *request) bool {
 // answerCutOffUtility answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
 func answerCutOffUtility(ops *nameOps, r *request, root *node) bool {
 	if !isCutOffUtility(ops.client, r) || ops.conn.DropAttr(root.id) != nil {
+		return false
+	} else if !root.gate.isOpenAt(edition{}) && stageOf(r) == thread.Walking && ops.awaitGate(r, root, edition{}) != nil {
 		return false
 	}
 	attr := root.lastAttr()

@@ -35,7 +35,7 @@ func walkBeforeTheMove(t *testing.T, a, b folder, wait func(walked <-chan struct
 func TestAWalkThroughAFoldersOldNameWaitsForItsMountsToMove(t *testing.T) {
 	needRoot(t)
 	devtest.NeedLinux(t, 7, 3)
-	a, b := twoMounts(t, mount.RuleNoGates)
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLastSoon)
 	must(t, walkBeforeTheMove(t, a, b, func(<-chan struct{}) { time.Sleep(200 * time.Millisecond) }))
 }
 
@@ -58,6 +58,6 @@ func TestAnUnseenWalkThroughAFoldersOldNameWaitsForItsMountsToMove(t *testing.T)
 
 func TestWithoutWaitingForTheMoveAWalkDetachesMounts(t *testing.T) {
 	needRoot(t)
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleMoveFirst)
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLastSoon, mount.RuleMoveFirst)
 	wantError(t, walkBeforeTheMove(t, a, b, func(walked <-chan struct{}) { <-walked }), unix.ENOENT)
 }

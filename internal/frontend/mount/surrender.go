@@ -20,7 +20,7 @@ func (files *openFiles) letGo(keys []fsop.Key) bool {
 		for _, n := range files.nodesOf(key.Ino) {
 			if (key.Kind == fsop.KindAttr || key.Kind == fsop.KindAccess) && RuleLetGo.Kept() {
 				if files.attrs.dropAttr(n); n.isDir && key.Kind == fsop.KindAccess {
-					if files.attrs.dropAttrBelow(n); namesMustEnd {
+					if files.attrs.dropAttrBelow(n); namesMustEnd || files.mayLast(n) {
 						files.awaitNamesUnder(n)
 					}
 				}

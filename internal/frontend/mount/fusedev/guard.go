@@ -115,11 +115,14 @@ func (g *guard) advance() error {
 	return nil
 }
 
+// GivesTimeouts reports whether ReplyCached may set any.
+func (c *Conn) GivesTimeouts() bool { return c.guard != nil && !c.retiring.Load() }
+
 // ReplyCached answers with a body that the kernel may cache. setTimeouts puts timeouts in the body, counting on the
 // kernel to have it by the deadline, and reports whether it set any. It must not block. If the deadline is missed, it
 // is called again with a zero deadline, and must then clear them.
 func (r *Request) ReplyCached(body []byte, setTimeouts func(deadline clock.Instant) bool) {
-	if g := r.conn.guard; g != nil && !r.conn.retiring.Load() && g.reply(r, body, setTimeouts) {
+	if r.conn.GivesTimeouts() && r.conn.guard.reply(r, body, setTimeouts) {
 		return
 	}
 	setTimeouts(0)

@@ -142,29 +142,49 @@ func (c *Conn) unmountBy(root int) (wasBusy bool, _ error) {
 		return true, err
 	}
 	device := []unix.PollFd{{Fd: int32(c.fd)}}
-	if _, err := unix.Poll(device, 0); err == nil && device[0].Revents&unix.POLLERR != 0 { // That descriptor was its last use.
+	hasEnded := func() bool {
+		_, err := unix.Poll(device, 0)
+		return err == nil && device[0].Revents&unix.POLLERR != 0
+	}
+	if hasEnded() { // That descriptor was its last use.
 		return false, nil
 	}
-	_ = Abort(c.Device()) // The connection otherwise ends with this process.
+	if abort, err := openAbort(c.Device()); err == nil { // The connection otherwise ends with this process.
+		defer abort.Close()
+		if !hasEnded() { // or else the device may be another mount's by now
+			_, _ = abort.WriteString("1")
+		}
+	}
 	return true, nil
 }
 
-// Abort ends a device's connection. It mounts the control file system for itself, since /sys/fs/fuse/connections is often empty.
+// Abort ends a device's connection.
 func Abort(device uint64) error {
-	setup, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
+	abort, err := openAbort(device)
 	if err != nil {
 		return err
+	}
+	_, err = abort.WriteString("1")
+	return errors.Join(err, abort.Close())
+}
+
+// openAbort returns a file whose first write ends the connection that has a device now, and no later one with the same number.
+// It mounts the control file system for itself, since /sys/fs/fuse/connections is often empty.
+func openAbort(device uint64) (*os.File, error) {
+	setup, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, err
 	}
 	defer unix.Close(setup)
 	if err := unix.FsconfigCreate(setup); err != nil {
-		return err
+		return nil, err
 	}
 	control, err := unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer unix.Close(control)
-	return os.WriteFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", control, unix.Minor(device)), []byte("1"), 0)
+	return os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", control, unix.Minor(device)), os.O_WRONLY, 0)
 }
 
 // ClearCovered follows an unmount, and takes away the dead mounts that this one had covered. It asks nothing of any
@@ -197,4 +217,13 @@ func (c *Conn) Aborted() bool {
 // isListed reports whether the table of mounts has this one on its folder. Unlike a walk, that starts no automount.
 func (c *Conn) isListed() bool {
 	return slices.ContainsFunc(mountsOn(c.dir), func(m *mountinfo.Info) bool { return deviceOf(m) == c.Device() })
+}
+
+// WatchUnmount returns a cheap test of whether the table of mounts has changed since the last one, and lacks this mount.
+func (c *Conn) WatchUnmount() (unmounted func() bool, stop func()) {
+	table, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0) // poll ignores -1
+	return func() bool {
+		changed, _ := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, 0)
+		return changed > 0 && !c.isListed()
+	}, func() { _ = unix.Close(table) }
 }

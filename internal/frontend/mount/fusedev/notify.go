@@ -31,8 +31,21 @@ func (c *Conn) DropPages(node NodeID, from, to uint64) error {
 
 // DropName removes a name from the kernel's cache. It waits for the directory's lock, which a change to the directory
 // holds until it is answered.
-func (c *Conn) DropName(dir NodeID, name string) error {
-	message := fuse.NotifyInvalEntryOut{Parent: c.kernelsID(dir), NameLen: uint32(len(name))}
+func (c *Conn) DropName(dir NodeID, name string) error { return c.invalidateName(dir, name, 0) }
+
+// ExpireName is DropName that only ends the name's timeout, and so detaches no mount. It needs ExpiresNames.
+func (c *Conn) ExpireName(dir NodeID, name string) error {
+	return c.invalidateName(dir, name, fuse.EXPIRE_ONLY)
+}
+
+// ExpiresNames reports whether the kernel has ExpireName, as Linux does from 6.2 on, and an older one that says so.
+func (c *Conn) ExpiresNames() bool {
+	const expiringMinor = 38
+	return c.inbox.shared.minor.Load() >= expiringMinor || c.inbox.shared.flags.Load()&fuse.CAP_HAS_EXPIRE_ONLY != 0
+}
+
+func (c *Conn) invalidateName(dir NodeID, name string, flags uint32) error {
+	message := fuse.NotifyInvalEntryOut{Parent: c.kernelsID(dir), NameLen: uint32(len(name)), Flags: flags}
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, Bytes(&message), append([]byte(name), 0))
 }
 

@@ -90,7 +90,7 @@ const (
 	capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 		fuse.CAP_BIG_WRITES | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
 		fuse.CAP_MAX_PAGES | fuse.CAP_CACHE_SYMLINKS | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_INIT_EXT |
-		fuse.CAP_EXPORT_SUPPORT
+		fuse.CAP_EXPORT_SUPPORT | fuse.CAP_HAS_EXPIRE_ONLY
 )
 
 // Bytes returns the memory of a message.

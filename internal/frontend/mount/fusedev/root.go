@@ -29,8 +29,8 @@ func (c *Conn) OpenRoot() (int, error) {
 		}
 	}
 	if os.Geteuid() == 0 && RuleMountAgain.Kept() {
-		if root, err := c.mountAgain(); err == nil {
-			return c.enterTop(root)
+		if root, err := c.OpenRootApart(); err == nil {
+			return root, nil
 		}
 	}
 	c.way.Lock()
@@ -70,6 +70,15 @@ func (c *Conn) openRootAt(path string, patience time.Duration) (root int, ok boo
 // mountAgain makes a mount of the same file system that is in no tree, and ends with its descriptors. The kernel finds the
 // file system by its device (fuse_get_tree in fs/fuse/inode.c).
 func (c *Conn) mountAgain() (int, error) { return c.mountDetached(func(int) error { return nil }) }
+
+// OpenRootApart is OpenRoot on such a mount, which only root can make. It is not in the way of umount.
+func (c *Conn) OpenRootApart() (int, error) {
+	root, err := c.mountAgain()
+	if err != nil {
+		return 0, err
+	}
+	return c.enterTop(root)
+}
 
 // mountDetached returns the root of a new mount of the device, whose other options configure sets.
 func (c *Conn) mountDetached(configure func(setup int) error) (int, error) {

@@ -12,11 +12,15 @@ import (
 func Unovertaken(call func(ID) error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	urgent := unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}
-	if usual, err := unix.SchedGetAttr(0, 0); err == nil && unix.SchedSetAttr(0, &urgent, 0) == nil {
+	if usual, err := unix.SchedGetAttr(0, 0); err == nil && BecomeRealTime() == nil {
 		defer func() { _ = unix.SchedSetAttr(0, usual, 0) }() // whoever may raise the priority may restore it
 	}
 	return call(ID(unix.Gettid()))
+}
+
+// BecomeRealTime puts the calling thread, which must be locked, ahead of all ordinary ones and outside any quota of processor time.
+func BecomeRealTime() error {
+	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 }
 
 // AwaitsLock reports whether a thread of this process sleeps so that no signal wakes it, as it does in a lock's queue.

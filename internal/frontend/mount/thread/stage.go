@@ -1,6 +1,9 @@
 package thread
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Stage is how far a call with a path has got.
 type Stage int
@@ -39,4 +42,24 @@ func (id ID) Stage() Stage {
 		return Arrived
 	}
 	return StageUnknown
+}
+
+// HasWalked reports whether a sleeping thread is known to check permissions for a change, and so to have looked its names up.
+func (id ID) HasWalked() bool {
+	stack, _ := id.read("stack")
+	isIn := func(prefix string) bool { return bytes.Contains(stack, []byte(" "+prefix)) }
+	if isIn("link_path_walk") || isIn("lookup_one") {
+		return false
+	}
+	return isIn("path_openat") && isIn("fuse_permission") || slices.ContainsFunc(changingFunctions, isIn)
+}
+
+var changingFunctions = []string{
+	"vfs_rename", "vfs_rmdir", "vfs_unlink", "vfs_mkdir", "vfs_mknod", "vfs_create", "vfs_link", "vfs_symlink", "notify_change", "vfs_setxattr", "vfs_removexattr",
+}
+
+// ShowsStack reports whether this process may read a thread's kernel stack.
+func (id ID) ShowsStack() bool {
+	_, err := id.read("stack")
+	return err == nil
 }

@@ -1,0 +1,298 @@
+package mount
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// The kernel keeps the absent names of a quiet folder for ever. A walk checks a folder's attributes before it uses any name there,
+// and those end with their lease. So they are a gate: a walk gets no other version of them until the names have expired.
+//
+// A revocation only drops the attributes, which takes no lock, so two mounts never wait for each other. An expiry takes the folder's
+// lock. A look-up that finds nothing holds that until it has started its timeout, so no late caller can undo an expiry.
+
+var (
+	// RuleGate is what makes a new file show where a job has missed it before.
+	RuleGate = rule.Declare("a walk gets no other version of a folder until its absent names have expired")
+	// RuleGateTimeout is for the replies that do not wait at the gate.
+	RuleGateTimeout = rule.Declare("no other version of a folder gets a timeout until its absent names have expired")
+	// RuleAbsentUnderLease keeps an answer from before a change out of the names of the version after it.
+	RuleAbsentUnderLease = rule.Declare("an absent name is kept only if its folder's lease has stood throughout the look-up")
+	// RulePassHolder keeps a change from waiting for an expiry that waits for its lock.
+	RulePassHolder = rule.Declare("a caller that may hold a folder's lock does not wait at its gate for good")
+	// RuleInheritNames is for a restart, after which the kernel still has the names.
+	RuleInheritNames = rule.Declare("a successor knows the names that the kernel keeps")
+)
+
+const (
+	// quietFor is how long a folder must not have changed for its absent names to be kept.
+	quietFor = time.Second
+	// These bound the absent names of one folder, which a walk may have to wait for, and of the mount.
+	mostAbsentInFolder, mostAbsent = 1 << 13, 1 << 16
+	// lockedAfter is when an expiry is taken to be waiting for the folder's lock.
+	lockedAfter = 5 * time.Millisecond
+)
+
+// edition tells a folder's versions apart, also across a salvage, which uses positions again. The zero one is unknown.
+type edition struct {
+	version ident.Pos
+	ctime   fsop.Time
+}
+
+func editionOf(attr *fsop.Attr, lease fsclient.Lease) edition {
+	if lease.Until() == 0 { // A walk may be given old attributes then.
+		return edition{}
+	}
+	return edition{attr.Version, attr.Ctime}
+}
+
+// gate has the absent names that the kernel may keep in one folder.
+type gate struct {
+	mu      sync.Mutex // may be taken under any other lock
+	of      edition    // of which they are all true
+	names   map[string][]*ledger.Record[absentRecord]
+	expired chan struct{} // nil unless they are being expired
+}
+
+// absentRecords has each name from before the kernel is told until it has expired.
+const absentRecords ledger.Kind[absentRecord] = 80
+
+// absentRecord is a part of a name.
+type absentRecord struct {
+	Dir    fusedev.NodeID
+	Serial uint32 // of the name
+	Part   uint8
+	Text   [43]byte // padded with zeros
+}
+
+// gates keeps those of all folders.
+type gates struct {
+	*services
+	voucher *voucher
+	ledger  *ledger.Ledger
+	serial  atomic.Uint32
+	count   atomic.Int64 // of names
+	used    sync.Map     // has each *node whose gate has names
+}
+
+// quietEdition comes before a look-up. If the lease still stands after that, the answer is true of this edition.
+func (gs *gates) quietEdition(dir *node) (edition, fsclient.Lease) {
+	if !gs.voucher.isOn() || !gs.conn.ExpiresNames() || !dir.isQuiet() {
+		return edition{}, fsclient.Lease{}
+	}
+	attr, lease := gs.client.CachedAttr(dir.ino)
+	if attr.IsImmutable() || !(unchanging{gs.services}).keepsNames(&attr) {
+		return edition{}, fsclient.Lease{}
+	}
+	return editionOf(&attr, lease), lease
+}
+
+// keep records a name before its reply, and reports whether that may have a timeout. A folder's first miss gets none, since most
+// of those come just before a create.
+func (gs *gates) keep(at place, of edition, lease fsclient.Lease) bool {
+	if of == (edition{}) {
+		return false
+	}
+	g := &at.dir.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.expired != nil || lease.Until() <= leaseClock.Now() && RuleAbsentUnderLease.Kept() || !gs.voucher.isOn() {
+		return false
+	} else if g.of != of {
+		if len(g.names) == 0 {
+			g.of = of
+		}
+		return false
+	} else if g.names[at.name] != nil { // The kernel has let it go.
+		return true
+	} else if len(g.names) >= mostAbsentInFolder || gs.count.Load() >= mostAbsent {
+		return false
+	}
+	var records []*ledger.Record[absentRecord]
+	serial := gs.serial.Add(1)
+	for text := range slices.Chunk([]byte(at.name), len(absentRecord{}.Text)) {
+		part := absentRecord{Dir: at.dir.id, Serial: serial, Part: uint8(len(records))}
+		copy(part.Text[:], text)
+		records = append(records, absentRecords.Add(gs.ledger, part))
+	}
+	gs.add(at, records)
+	return true
+}
+
+// add needs the gate's lock.
+func (gs *gates) add(at place, records []*ledger.Record[absentRecord]) {
+	g := &at.dir.gate
+	if g.names == nil {
+		g.names = map[string][]*ledger.Record[absentRecord]{}
+		gs.used.Store(at.dir, nil)
+	}
+	if g.names[at.name] == nil {
+		gs.count.Add(1)
+	}
+	g.names[at.name] = append(g.names[at.name], records...)
+}
+
+// clear forgets a folder's names, which the kernel no longer has.
+func (gs *gates) clear(dir *node) {
+	g := &dir.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.names == nil {
+		return
+	}
+	for _, records := range g.names {
+		for _, record := range records {
+			record.Delete()
+		}
+	}
+	gs.count.Add(-int64(len(g.names)))
+	gs.used.Delete(dir)
+	g.of, g.names = edition{}, nil
+}
+
+// restore takes in a predecessor's names, which are of no known edition. One that lacks a part was never given to the kernel.
+func (gs *gates) restore(nodeOf func(fusedev.NodeID) *node) {
+	type part struct {
+		absentRecord
+		record *ledger.Record[absentRecord]
+	}
+	bySerial := map[uint32][]part{}
+	for record, saved := range absentRecords.All(gs.ledger) {
+		if nodeOf(saved.Dir) == nil || !RuleInheritNames.Kept() {
+			record.Delete()
+			continue
+		}
+		bySerial[saved.Serial] = append(bySerial[saved.Serial], part{saved, record})
+		gs.serial.Store(max(gs.serial.Load(), saved.Serial))
+	}
+	for _, parts := range bySerial {
+		slices.SortFunc(parts, func(a, b part) int { return cmp.Compare(a.Part, b.Part) })
+		at, records := place{dir: nodeOf(parts[0].Dir)}, []*ledger.Record[absentRecord]{}
+		for _, p := range parts {
+			at.name, records = at.name+unix.ByteSliceToString(p.Text[:]), append(records, p.record)
+		}
+		gs.add(at, records)
+	}
+}
+
+// isOpenAt reports whether all the names are true of an edition.
+func (g *gate) isOpenAt(now edition) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.names == nil || now == g.of && now != edition{}
+}
+
+func (g *gate) kept() []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Keys(g.names))
+}
+
+// expire begins to end the timeouts of a folder's names, unless that is under way. No name is added meanwhile.
+func (gs *gates) expire(dir *node) (expired <-chan struct{}) {
+	g := &dir.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.expired == nil {
+		g.expired = make(chan struct{})
+		go func() {
+			for _, name := range g.kept() {
+				for err := gs.conn.ExpireName(dir.id, name); err != nil && !fusedev.Gone(err); err = gs.conn.ExpireName(dir.id, name) {
+					if time.Sleep(pollEvery); gs.ctx.Err() != nil {
+						return
+					}
+				}
+			}
+			gs.clear(dir)
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			close(g.expired)
+			g.expired = nil
+		}()
+	}
+	return g.expired
+}
+
+// awaitGate comes between reading a folder's attributes and giving them to a program. It returns once each name that the caller may
+// go on to use has been true at some time during its call.
+func (ns *names) awaitGate(r *request, dir *node, now edition) error {
+	if !dir.isDir || dir.gate.isOpenAt(now) || !RuleGate.Kept() {
+		return nil
+	}
+	expired := ns.gates.expire(dir)
+	var sendBack <-chan time.Time
+	for locked := time.After(lockedAfter); ; {
+		select {
+		case <-expired:
+			return nil
+		case <-r.Context().Done():
+			return unix.EINTR
+		case <-locked:
+			_, err := r.Thread().AwaitCall(r.Context())
+			if !RulePassHolder.Kept() {
+				continue
+			} else if err == nil && RuleStacks.Kept() && r.Thread().HasWalked() || ns.areStillAbsent(r, dir, expired) {
+				return nil
+			} else if err != nil || stageOf(r) != thread.Walking || ns.isMover(r) {
+				sendBack = time.After(followWait)
+			}
+		case <-sendBack: // The kernel repeats the call with none of its names, once the caller has let go of its locks.
+			if sendBack = time.After(followWait); dir.lockedUntil.Load() != int64(never) { // or else another request has the lock
+				ns.trailOf(r.Thread()).setRepeats(true)
+				return unix.ESTALE
+			}
+		}
+	}
+}
+
+// areStillAbsent spares a walk the wait for a slow change that has the folder's lock, if that is of another name.
+func (ns *names) areStillAbsent(r *request, dir *node, expired <-chan struct{}) bool {
+	for _, name := range dir.gate.kept() {
+		select {
+		case <-expired:
+			return true
+		default:
+		}
+		if found, err := ns.client.Lookup(r.Context(), dir.ino, name); err != nil || found.Ino != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// shed expires the names of the folders that were used longest ago, until no more than so many would be left.
+func (gs *gates) shed(most int64) {
+	excess := gs.count.Load() - most
+	if excess <= 0 {
+		return
+	}
+	usedAt := map[*node]int64{}
+	for key := range gs.used.Range {
+		dir, _ := key.(*node)
+		usedAt[dir] = dir.usedAt.Load()
+	}
+	oldest := slices.SortedFunc(maps.Keys(usedAt), func(a, b *node) int { return cmp.Compare(usedAt[a], usedAt[b]) })
+	for _, dir := range oldest[:min(len(oldest), mostShed)] {
+		if excess > 0 {
+			excess -= int64(len(dir.gate.kept()))
+			gs.expire(dir)
+		}
+	}
+}
+
+// mostShed bounds the folders that one round expires, since each may keep a thread waiting for a lock.
+const mostShed = 512

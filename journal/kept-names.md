@@ -1,0 +1,59 @@
+# Kept names
+
+## The problem
+With [no timeouts on names](names.md), a render task sent its mount 27,600 requests. Of those, 18,800 were look-ups, and 15,000 found nothing. The mounts used more processor time than all the nodes.
+Two thirds of a look-up's cost is the kernel's round trip, so the only large gain is not to be asked.
+
+## Options that lost
+| Option | Why it lost |
+| --- | --- |
+| Give names a timeout within the lease, as 0.2.0 did | They expire between jobs, a late caller starts the timeout late, and dropping one takes a lock inside a revocation. That gave fifteen bugs. |
+| `FUSE_NOTIFY_INC_EPOCH` | It needs Linux 6.16, detaches submounts, and a frozen mount does not send it. |
+| Keep files' names too | In a trial two workers claimed one task across a crash. A kept name leaves no trail, and renames of files depend on the trail. |
+| Give files' attributes a vouched timeout | A repeated `stat` fell to 1 µs, but two tests gave wrong answers for a cause that was not found. |
+| Drop a predecessor's names by `FSCONFIG_CMD_RECONFIGURE` | It misses a name that a walk is using at that moment. The names are in the ledger instead. |
+
+## The gate
+A walk checks a folder's permissions before it uses any name there, and asks for the attributes if their timeout is over. So the names can stay for ever, while only the attributes end with the lease. One GETATTR then vouches for them all, even after hours.
+
+| Rule | Declared as | What fails without it |
+| --- | --- | --- |
+| A name is kept only if the folder's lease stood from before the look-up until the name was recorded. | `RuleAbsentUnderLease` | A miss from before a create is kept behind a gate that is open. |
+| A walk gets no other version of the folder, and no unleased one, until the names have expired. | `RuleGate` | A new file is missed. |
+| No reply gives another version a timeout meanwhile. | `RuleGateTimeout` | A look-up of the folder opens the gate. |
+| A caller that may hold the folder's lock does not wait for good. | `RulePassHolder` | A `mkdir` waits for an expiry that waits for the `mkdir`. |
+| A successor knows the names. | `RuleInheritNames` | They stay for ever after a crash. |
+| Only the voucher gets a timeout. | `RuleVouch` | [N26](bugs/N26-a-late-caller-keeps-attributes.md), for the folder and every name behind it. |
+
+The trial also waited for each caller to run before an expiry. Absent names do not need that. The kernel gives one its timeout only in `fuse_lookup`, under the folder's lock, which the expiry takes.
+
+An expiry can wait long for that lock, behind a change that the cluster is slow to take. After 5 ms a caller therefore goes on if its stack shows that it is past its walk, or if each kept name is found to be still absent.
+If neither holds, and it may have the lock itself, it is sent back with ESTALE after a second. The kernel then repeats the call and uses no cached name.
+
+A folder's first miss is not kept, since it mostly comes just before a create, which would have to expire it. A mount keeps 65,536 names at most, and 8,192 in a folder. It expires the folders that were used longest ago at three quarters of that.
+
+## The voucher
+The kernel starts a timeout when the caller wakes. So a real-time thread of the mount calls `statx` on the folder before the program is answered, and only that reply has a timeout. The kernel then discards the attributes in the program's reply, as older.
+A signal does not make that thread late, since it is acted on only once the call is over.
+
+- The thread opens a folder by its handle, which ends the timeout of the folder's name. So it keeps the descriptor until the folder has been idle for 3 s.
+- The descriptors are on a second mount that is in no tree, so `umount` works. The serving process then ends up to 0.2 s later.
+- The thread has a table of descriptors of its own. Otherwise [X47](bugs/X47-a-killed-mount-cannot-exit.md) would have become common.
+- An open folder can now have a timeout too, which saves `ls -l` a request for each name.
+
+## Folders' names
+The trial put them behind the parent's gate. That needed three more rules: for the owners of each child, for renames that carry a timeout along, and for callers that revive an expired name.
+But a busy folder's name had all those already, under the folder's own lease. And the handle's side effect is an expiry that takes no lock and finds the name wherever it is.
+So a **lasting name** is a busy one whose timeout never runs out, and the voucher ends it where the mount would have waited 100 ms. It works in a parent that keeps changing too, and makes a rename of a busy folder quicker.
+
+| Rule | Declared as |
+| --- | --- |
+| A revocation, or the mount's own change, waits until each caller has started the timeout, and then ends it. | `RuleAwaitName`, `RuleEndLastingName` |
+| After a lapse the parent's attributes are not given until the name has been ended. | `RuleAwaitLapsedName` |
+| No timeout of attributes outlasts the lease of such a name, since the kernel checks a `chmod` against the owner that it has. | `RuleHorizon` |
+
+A name lasts from its third look-up. The whole suite found one wrong answer in the first form: `access` called an immutable folder writable, since that call is judged at its look-up. Such folders, and all under a squashed root, get no lasting name.
+
+## Who keeps no names
+A user's mount cannot open handles, and some containers refuse real-time priority. Those give programs timeouts as before. So does a mount from its first sight of Samba or Ganesha, whose steps it must see, or of a caller outside its PID namespace.
+A planned restart ends all kept names first, so that the way back to 0.5.0 is safe. A crash restarts the same program. Only a keeper's death under systemd, just after an older program has been installed, could leave names to a program that knows of none.
