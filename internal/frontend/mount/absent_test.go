@@ -235,7 +235,7 @@ func mkdirEnds(t *testing.T, omitted ...*rule.Rule) bool {
 		return b.has("lib/plugin.so")
 	case <-time.After(patience):
 		b.signal(t, unix.SIGTERM)
-		<-made
+		wantError(t, <-made, unix.ENOTCONN)
 		must(t, b.process.Wait())
 		return false
 	}
