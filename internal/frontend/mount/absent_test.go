@@ -139,7 +139,7 @@ func TestAbsentNamesOutlastAnIdleSpell(t *testing.T) {
 
 func TestAMountThatAsksOrCannotVouchKeepsNoAbsentName(t *testing.T) {
 	t.Parallel()
-	for _, lacking := range []*rule.Rule{mount.RuleKeepNames, mount.RuleHandles} {
+	for _, lacking := range []*rule.Rule{mount.RuleKeepNames, mount.RuleHandles, mount.RuleHearOfSuspends} {
 		t.Run(lacking.Name(), func(t *testing.T) {
 			a, b := keeping(t, lacking, mount.RuleGate)
 			coolDown()
@@ -328,6 +328,33 @@ func TestAFoldersNewOwnerCanChmodItByItsLastingName(t *testing.T) {
 	chmod := func() error { return os.Chmod(b.path("lib"), 0o700) }
 	must(t, as(1001, 1001, nil, chmod))
 	wantError(t, as(1000, 1000, nil, chmod), unix.EPERM)
+}
+
+// A timeout that still runs would go on running after the machine has slept. The frozen mount shows whether the kernel asks.
+func TestNoGateIsOpenAtASuspendOnlyByTheRule(t *testing.T) {
+	byTheRule(t, mount.RuleShutBeforeSuspend, func(t *testing.T, omitted ...*rule.Rule) bool {
+		_, b := keeping(t, omitted...)
+		lib, suspend := int(b.open("lib", unix.O_PATH).Fd()), mount.GatePath(b.dir, mount.AtSuspend, "machine")
+		find := func() error { return unix.Faccessat(lib, "plugin.so", unix.F_OK, 0) }
+		for range tries(omitted) {
+			b.untilKept("plugin.so", func() { wantError(t, find(), unix.ENOENT) })
+			must(t, os.WriteFile(suspend, nil, 0o644))
+			eventually(t, "the mount is ready", func() bool {
+				wantError(t, find(), unix.ENOENT)
+				return unix.Access(suspend, unix.F_OK) != nil
+			})
+			b.freeze(t)
+			found := make(chan error, 1)
+			go func() { found <- find() }()
+			time.Sleep(200 * time.Millisecond)
+			asked := len(found) == 0
+			b.signal(t, unix.SIGCONT)
+			if wantError(t, <-found, unix.ENOENT); !asked {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // The voucher's descriptors are on a mount of their own.

@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/suspend"
 )
 
 // The kernel starts a timeout when the caller wakes, which may be any time later. So the mount ends each timeout itself when it
@@ -24,6 +27,8 @@ var RuleUntimedAttrs = rule.Declare("the attributes of files and of open folders
 // only from a mount that cannot vouch, and not for an open folder. A squashed root's access to an open folder is judged by the mount.
 func (attrs *attributes) mayHaveTimeout(n *node, vouched bool) bool {
 	switch {
+	case attrs.suspending.Load():
+		return false
 	case vouched:
 		return attrs.voucher.isOn() && (!n.hasOpens.Load() || attrs.timesOpenFolders())
 	case n.isDir && attrs.voucher.state.Load() != vouchesNot && RuleVouch.Kept():
@@ -38,6 +43,39 @@ func (attrs *attributes) timesOpenFolders() bool {
 
 // expiryMargin is how long before its lease a timeout is due, which leaves time to drop it.
 const expiryMargin = 2 * watchEvery
+
+// RuleShutBeforeSuspend is for the kernel's timeouts, which do not count the time that the machine sleeps.
+var RuleShutBeforeSuspend = rule.Declare("all timeouts of attributes end before a suspend")
+
+// watchSuspends is where tests stand in for systemd.
+var watchSuspends = suspend.Watch
+
+// shutBeforeSuspends leaves every gate shut through a suspend. A mount that would not hear of one keeps no names.
+func (attrs *attributes) shutBeforeSuspends() {
+	awake := func() { attrs.suspending.Store(false) }
+	err := watchSuspends(attrs.ctx, "The kernel's caches of the tree must not outlast their leases.", attrs.shutAllGates, awake)
+	if err != nil && attrs.voucher.isOn() {
+		attrs.log.Warn("the kernel will ask about each name, which is slower, since the mount would not hear of a suspend", "error", err)
+		attrs.keepNoNames()
+	}
+	awake()
+}
+
+// shutAllGates needs no lock of the kernel's. That discards the replies which are still on their way.
+func (attrs *attributes) shutAllGates() {
+	if !RuleShutBeforeSuspend.Kept() {
+		return
+	}
+	attrs.suspending.Store(true)
+	attrs.mu.RLock()
+	nodes := slices.Collect(maps.Values(attrs.nodes))
+	attrs.mu.RUnlock()
+	for _, n := range nodes {
+		if n.isDir {
+			attrs.dropAttr(n)
+		}
+	}
+}
 
 // expiries has the nodes whose attributes have had a timeout since they were last expired.
 type expiries struct {

@@ -57,6 +57,7 @@ type attributes struct {
 	*openFiles
 	acls        acls
 	expiries    expiries
+	suspending  atomic.Bool        // so nothing gets a timeout
 	openFolders map[*node]struct{} // guarded by names.mu
 }
 

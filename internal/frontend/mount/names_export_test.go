@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -49,6 +51,12 @@ const (
 
 // AfterRelease is no gate. Its file, with the name "file", is made whenever a release is over.
 const AfterRelease = "released"
+
+// AtSuspend is no gate. Its file, with the name "machine", announces a suspend, and is removed once the mount is ready.
+const AtSuspend = "suspend"
+
+// RuleHearOfSuspends stands for systemd-logind.
+var RuleHearOfSuspends = rule.Declare("the mount hears of a suspend")
 
 // Tally is no gate. If its file exists, each look-up of its name adds a byte.
 const Tally = "tally"
@@ -127,6 +135,19 @@ func init() {
 			passGate(r, AtKeptMiss, 0)
 		}
 		return kept
+	}
+
+	watchSuspends = func(ctx context.Context, _ string, before, _ func()) error { // No test uses the machine's own systemd.
+		if !RuleHearOfSuspends.Kept() {
+			return errors.New("this test's mount is deaf")
+		}
+		for !RuleNoGates.Kept() && clock.Sleep(ctx, 10*time.Millisecond) == nil {
+			if gate := GatePath(os.Args[1], AtSuspend, "machine"); isShut(gate) {
+				before()
+				_ = os.Remove(gate)
+			}
+		}
+		return nil
 	}
 
 	release := operations[fusedev.Release]
