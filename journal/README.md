@@ -109,6 +109,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Runs, packs and the way to the bucket](runs.md). How is a shard of five million files laid out in a bucket?
 - [Layers: flushing a small change to a chunk](layers.md). Why did small writes upload 81 times their bytes?
 - [When a shard flushes](when-to-flush.md). How do 100 small files come to cost one PUT?
+- [Pacing every flush](pacing-flushes.md). Why did flushes set the p99 of a steady cluster?
 - [Slowing down only while that helps](slowdown.md). What if a store refuses a share of the requests at any rate?
 - [Changes that wait for a checkpoint](full-overlays.md). Why did one seed in 200 stall changes for over 10 s?
 - [Storage classes](storage-classes.md). How do cold bytes get the price of cold storage?

@@ -97,6 +97,8 @@ type Work struct {
 	Compact      bool
 	// Unhurried is how many bytes are to be flushed, if only a drain waits for that. A whole cluster's may be due at once.
 	Unhurried int64
+	// Paced is how many bytes are to be flushed, if nothing waits for that. They then keep to the node's Pace.
+	Paced int64
 	// Pressing is what the shard holds of a journal that is over HighPressure, or zero.
 	Pressing int64
 }
@@ -118,7 +120,11 @@ func Decide(s *Shard) (work Work) {
 		oldest = s.Trimmed + 1
 	}
 	age, held := s.Ages.Of(oldest), dirty+int64(s.Last-s.Trimmed)*s.RecordBytes
-	overdue := s.pressed(held, age) || age+time.Duration(s.Snapshots)*flushPerSnapshot >= s.FlushAfter
+	aged := age+time.Duration(s.Snapshots)*flushPerSnapshot >= s.FlushAfter
+	overdue := aged || s.pressed(held, age)
+	needsCheckpoint := s.OverlayTooLarge || maxReplayedRecords.Exceeded(s.Last-s.Checkpointed) ||
+		int64(s.Last-s.Checkpointed)*s.RecordBytes > maxReplayedBytes ||
+		s.Trimmed < min(s.Vacate, s.Last) && (untrimmed || s.OldestPatch > s.Trimmed+1)
 	if s.Pressure > HighPressure {
 		work.Pressing = held
 	}
@@ -127,19 +133,22 @@ func Decide(s *Shard) (work Work) {
 		switch work.SpareAfter = spareAfter; {
 		case vacating && s.Pressure <= HighPressure:
 			work.FlushThrough, work.Unhurried = s.Visible, dirty
-		case overdue || vacating:
+		case vacating || overdue && (s.Pressure > HighPressure || dirty < WorthPut):
 			work.FlushThrough = s.Visible
-		case (dirty >= s.FlushAt || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
-			work.FlushThrough = s.Ages.OlderThan(settleFor)
+		case overdue || (dirty >= s.FlushAt || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
+			if work.FlushThrough = s.Ages.OlderThan(min(settleFor, age/2)); work.FlushThrough < oldest {
+				work.FlushThrough = s.Visible
+			}
+			if !aged && !needsCheckpoint && s.Pressure <= HighPressure {
+				work.Paced = dirty
+			}
 		}
 	}
 	if s.Stuck && !hasPatches {
 		work.FlushThrough, work.SpareAfter = s.Visible, SpareNothing
 	}
 	work.Compact = s.Collect && s.Wasteful && s.Pressure <= HighPressure
-	work.Checkpoint = work.FlushThrough > 0 || s.Collect && s.Emptied || untrimmed && overdue ||
-		s.OverlayTooLarge || maxReplayedRecords.Exceeded(s.Last-s.Checkpointed) || int64(s.Last-s.Checkpointed)*s.RecordBytes > maxReplayedBytes ||
-		s.Trimmed < min(s.Vacate, s.Last) && (untrimmed || s.OldestPatch > s.Trimmed+1)
+	work.Checkpoint = work.FlushThrough > 0 || s.Collect && s.Emptied || untrimmed && overdue || needsCheckpoint
 	return work
 }
 

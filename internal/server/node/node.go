@@ -352,6 +352,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(lease.NewRelay(p.server, peers, p.router.Has).Close)
 	p.tier = tier.New(tier.Options{
 		Bucket: shard.FenceDeletes(o.Bucket), Blocks: p.local, Random: o.Random, Log: o.Log, MemoryBytes: o.MetadataBytes, RunBytes: o.RunBytes, MergeBytes: o.BacklogBytes,
+		LinkBusy: p.journal.Congested,
 	})
 	p.cache = cache.NewService(cache.Options{
 		Self: o.Name, Zone: o.Zone, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log, InsertBytes: o.BacklogBytes,

@@ -33,12 +33,13 @@ const (
 	dueSlots = 4
 )
 
-// pace keeps the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
+// pace keeps flushes and the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
 type pace struct {
 	timeLeft func() (time.Duration, bool) // as journal.Service.TimeLeft
 	pauses   *semaphore.Weighted
 	flushed  *rate.Limiter // bytes, to empty volumes that are leaving
 
+	queue flushQueue // of all other flushes
 	slots flushSlots
 
 	flushTurn    chan struct{} // held by the one flush that waits for flushed
@@ -54,6 +55,7 @@ var newFlushLimiter = func() *rate.Limiter { return rate.NewLimiter(rate.Limit(w
 func newPace(timeLeft func() (time.Duration, bool)) *pace {
 	return &pace{
 		timeLeft:  timeLeft,
+		queue:     flushQueue{asOf: time.Now(), credit: flushCredit},
 		slots:     flushSlots{turn: make(chan struct{}, 1)},
 		flushTurn: make(chan struct{}, 1),
 		pauses:    semaphore.NewWeighted(pausesAtOnce),

@@ -59,6 +59,7 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 		}
 		defer release()
 	}
+	o.host.pace.queue.charge(ctx, memory)
 	memory = min(memory, o.host.PackBytes)
 	if err := o.host.packMemory.acquire(ctx, memory); err != nil {
 		return nil, err

@@ -116,6 +116,7 @@ func (t *tiering) wake() {
 // wrote counts a client's written bytes, and wakes the tiering loop if the journal is filling.
 func (o *owner) wrote(bytes int) {
 	o.writtenBytes.Add(uint64(bytes))
+	o.host.pace.queue.written.Add(int64(bytes))
 	o.tiering.tried.Do(o.tryFlushing)
 	if o.log.Pressure() > flushpolicy.SomePressure {
 		o.tiering.wake()
@@ -150,6 +151,12 @@ func (o *owner) tierLoop() {
 			o.tiering.flushAt = fullPack.Value()/4 + o.host.Random.Int64N(fullPack.Value())
 		}
 		work := o.workDue(now, collect)
+		if work.Paced > 0 && o.host.pace.queue.await(o.ctx, func() turnRequest {
+			work = o.workDue(o.host.Clock.Now(), collect)
+			return turnRequest{min(work.Paced, packsPerRound*packBytes), o.host.FlushAfter / 2, o.log.Pressure()}
+		}) != nil {
+			return
+		}
 		if work.FlushThrough > 0 {
 			o.tiering.flushAt = 0
 		}
@@ -163,6 +170,9 @@ func (o *owner) tierLoop() {
 			collectAt = now
 		}
 		ctx := tier.Pressed(o.ctx, func() bool { return o.log.Pressure() > flushpolicy.SomePressure || o.overlayFull() })
+		if work.Paced > 0 {
+			ctx = withTurn(ctx)
+		}
 		if !work.Compact { // A compaction never yields, because it holds the memory of a pack.
 			ctx = tier.Yielding(ctx, o.mayYield)
 		}

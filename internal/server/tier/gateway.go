@@ -54,6 +54,7 @@ type gateway struct {
 	stalls                           stalls
 	othersMayRead                    atomic.Pointer[func(ctx context.Context, key string) bool]
 	largeGetHedges, largePutHedges   *semaphore.Weighted
+	uplink                           uplink
 	getLatency                       atomic.Int64 // a moving mean
 	putSlowness                      atomic.Int64 // how many times longer than a prompt one recent PUTs took
 

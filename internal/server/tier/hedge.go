@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -25,8 +26,8 @@ const (
 )
 
 // hedged sends a request again if it has taken delay, and again at doubling intervals, since a hedge may fail too. It
-// sends none while the store is short of capacity. It returns the first success, or else the first request's failure.
-func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Duration, send func(context.Context) ([]byte, error)) ([]byte, error) {
+// sends none while the store is short of capacity, or futile says so. It returns the first success, or else the first request's failure.
+func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Duration, futile func() bool, send func(context.Context) ([]byte, error)) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	won := make(chan []byte, 1)
@@ -37,7 +38,7 @@ func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Dur
 	var hedging sync.WaitGroup
 	hedging.Go(func() {
 		for ; clock.Sleep(ctx, delay) == nil; delay *= 2 {
-			if !l.pacer.calm() || !l.inFlight.TryAcquire(weight(size)) {
+			if !l.pacer.calm() || futile() || !l.inFlight.TryAcquire(weight(size)) {
 				continue
 			}
 			g.hedges.Add(1)
@@ -70,7 +71,7 @@ func (g *gateway) hedged(ctx context.Context, l lane, size int64, delay time.Dur
 func (g *gateway) hedgedGet(ctx context.Context, key string, part bucket.Range, size int64) ([]byte, error) {
 	start := time.Now()
 	delay := max(3*time.Duration(g.getLatency.Load()), leastHedgeDelay) + perMiB(hedgePerMiB, size)
-	body, err := g.hedged(ctx, g.readLane(ctx), size, delay, func(ctx context.Context) ([]byte, error) {
+	body, err := g.hedged(ctx, g.readLane(ctx), size, delay, func() bool { return false }, func(ctx context.Context) ([]byte, error) {
 		g.gets.Add(1)
 		body, _, err := g.bucket.Get(ctx, key, part)
 		g.getBytes.Add(uint64(len(body)))
@@ -90,7 +91,9 @@ func (g *gateway) hedgedPut(ctx context.Context, key string, data []byte) error 
 	size := int64(len(data))
 	prompt := promptPut + perMiB(promptPutPerMiB, size)
 	delay := 2 * prompt * time.Duration(max(1, g.putSlowness.Load()))
-	_, err := g.hedged(ctx, g.writes, size, delay, func(ctx context.Context) ([]byte, error) {
+	futile, ended := g.uplink.begin(size)
+	began := time.Now()
+	_, err := g.hedged(ctx, g.writes, size, delay, futile, func(ctx context.Context) ([]byte, error) {
 		g.puts.Add(1)
 		g.putBytes.Add(uint64(size))
 		start := time.Now()
@@ -100,5 +103,29 @@ func (g *gateway) hedgedPut(ctx context.Context, key string, data []byte) error 
 		}
 		return nil, err
 	})
+	ended(err == nil && time.Since(began) <= prompt)
 	return err
+}
+
+// uplink tells a large PUT that is stuck from one that only shares a full link, where a hedge would slow it and all the others.
+type uplink struct {
+	busy func() bool // as Options.LinkBusy, or nil
+	// begun numbers the large PUTs, and prompt is the number of the last that ended promptly.
+	running, begun, prompt atomic.Int64
+}
+
+// begin counts a PUT until ended is called. full reports whether calls are late, or whether other large PUTs are under way
+// and no later one has shown that the link has room.
+func (u *uplink) begin(size int64) (full func() bool, ended func(promptly bool)) {
+	if size <= leastWeight {
+		return func() bool { return false }, func(bool) {}
+	}
+	number := u.begun.Add(1)
+	u.running.Add(1)
+	full = func() bool { return u.busy != nil && u.busy() || u.running.Load() > 1 && u.prompt.Load() < number }
+	return full, func(promptly bool) {
+		if u.running.Add(-1); promptly {
+			u.prompt.Store(number)
+		}
+	}
 }

@@ -1,0 +1,21 @@
+# Pacing every flush
+
+## The problem
+
+Bursts of flushes set the p99 of a steady render night. As a journal passed 40%, every shard with 8 MiB flushed at once, at the link's full speed. Commits queued behind the PUTs, and the PUTs were slow enough to be hedged,
+so the bucket was sent 1.3 to 1.5 times the bytes that it stored. A trial that gave all flushes a drain's fixed 4 MiB/s for each core took the p99 from 5.8 s to 1.2, on links of 25 MB/s. But no fixed rate carries the studio's 1 GB/s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fixed rate for each core. | It was the trial. Faster writers would fill the journal to 65%, and the bursts would return there. |
+| Pace the bytes within each PUT. | Reasoned only. It is the smoothest, but a slow PUT holds its pack's memory, and looks like a sick link to the timeouts. |
+| **One queue for each node, at the rate of its writes.** | Chosen. |
+
+The rate is 1.1 times the last 10 s of writes, and enough more to clear what waits in half of `--flush-after`. From 40% of a journal it doubles with each 4%, and at 65% nothing waits.
+A shard that waits asks the policy again each second. So it leaves the queue once its data is overdue, or once the flushes before it have taken the pressure away. A flush that cannot wait is still charged, so the others make room for it.
+
+A flush below 65% also leaves out the last 5 s of writes, or the younger half of its data. A chunk that was still growing would be stored twice.
+
+A large PUT is no longer hedged while calls are late. Nor is it while others are under way, unless one that began later has ended promptly. That tells a stuck PUT from a full link with no estimate of the link.
