@@ -2,6 +2,8 @@ package creds
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -67,6 +69,15 @@ func (c *Credential) String() string {
 // Certificate returns what to present in a TLS handshake.
 func (c *Credential) Certificate() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{c.certificate.Raw}, PrivateKey: c.key, Leaf: c.certificate}
+}
+
+// TicketKey returns a key for TLS tickets that only the holders of this very credential have. So a server that can resume a
+// session has the certificate with which that began.
+func (c *Credential) TicketKey() [sha256.Size]byte {
+	mac := hmac.New(sha256.New, c.key.Seed())
+	mac.Write([]byte("shoal ticket key\x00"))
+	mac.Write(c.certificate.Raw)
+	return [sha256.Size]byte(mac.Sum(nil))
 }
 
 // Verify returns the identity of a peer that has proved, in a TLS handshake, that it has the key of presented[0].

@@ -105,3 +105,9 @@ func RetireUnder(c *Client, addr string, call func()) {
 	conn.fail(errIdle)
 	conn.abort(errIdle)
 }
+
+// Resumed reports whether a client's connection to a node has resumed an earlier session.
+func Resumed(c *Client, addr string) bool {
+	conn, _ := c.findOrDial(endpoint{addr, Control})
+	return conn.tls.ConnectionState().DidResume
+}

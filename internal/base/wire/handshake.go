@@ -41,21 +41,35 @@ func tlsConfig(credential *creds.Credential) *tls.Config {
 // sessionsKept is for how many nodes a client keeps what resumes TLS.
 const sessionsKept = 512
 
-// resuming returns a configuration with which each connection to a node but the first needs no signature.
+// resuming returns a configuration with which only a client's first connection needs signatures, as far as the nodes share
+// a credential.
 func (c *Client) resuming(addr string) *tls.Config {
 	config := c.tls.Clone()
 	config.ClientSessionCache = sessionsOf{config.ClientSessionCache, addr}
 	return config
 }
 
-// sessionsOf goes by a node's address, since all nodes have one name.
+// anyNode is the key of the latest session, whichever node that was with.
+const anyNode = ""
+
+// sessionsOf goes by a node's address, since all nodes have one name. A new node is offered the latest session with any other.
+// If it has another credential it cannot read the ticket, and the handshake is a full one.
 type sessionsOf struct {
 	all  tls.ClientSessionCache
 	addr string
 }
 
-func (s sessionsOf) Get(string) (*tls.ClientSessionState, bool)    { return s.all.Get(s.addr) }
-func (s sessionsOf) Put(_ string, session *tls.ClientSessionState) { s.all.Put(s.addr, session) }
+func (s sessionsOf) Get(string) (*tls.ClientSessionState, bool) {
+	if session, found := s.all.Get(s.addr); found && session != nil {
+		return session, true
+	}
+	return s.all.Get(anyNode)
+}
+
+func (s sessionsOf) Put(_ string, session *tls.ClientSessionState) {
+	s.all.Put(s.addr, session)
+	s.all.Put(anyNode, session)
+}
 
 func writeGreeting(w io.Writer, version level.Level, code Code, text string) error {
 	text = text[:min(len(text), longestErrorText)]

@@ -119,6 +119,7 @@ func NewServer(options ServerOptions) *Server {
 		builds:     map[Build]connCounts{},
 		complain:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
+	s.tls.SetSessionTicketKeys([][32]byte{options.Credential.TicketKey()})
 	if s.turnstile = options.Turnstile; s.turnstile != nil {
 		s.tls.GetConfigForClient = s.turnstile.awaitHandshake
 	}
