@@ -25,6 +25,8 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The planner: who is alive, who plans, and how fast shards move](planner.md). How is a dead node noticed and replaced within 4 s?
 - [Routing](routing.md). How does a client cheaply leave a hung owner, and learn of new nodes?
 - [Making a tenfold resize cheap](resizing.md). Why did the p99 rise 39 times in the first resize with 4,000 clients?
+- [Preparing a shrink](preparing-a-shrink.md). How do six nodes take on the work of sixty without the tasks noticing?
+- [Warm handoffs](warm-handoffs.md). Why did look-ups wait for the bucket after a large shard had moved, and what does a new node cost a client?
 - [Render night on separate machines](separate-machines.md). What does a resize cost where nodes share no processors or links?
 - [Where render night's time goes](where-the-time-goes.md). At full size, what do the machines and the calls wait for, and how far is that from the limit?
 - [Serving a crowd without losing the nodes](crowds.md). How do heartbeats get past thousands of handshakes?

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ func drainCommand() *cobra.Command {
 Name all that are to leave at once, and no shard moves twice. A drain that would leave one zone is refused. If this
 command is interrupted the drain goes on: repeat the command to follow it, or add --undo.
 
+If a third of a busy cluster's nodes or more leave, the drain takes a minute or two, so that programs hardly notice it.
+SIGTERM hurries a node.
+
 A machine that comes back under a drained name waits, until --undo. The autoscaler does not start it either.`,
 		Example: drainExample,
 		Args:    takes("NAME..."),
@@ -43,7 +47,7 @@ A machine that comes back under a drained name waits, until --undo. The autoscal
 			}
 			return target.administer(cmd, "Safe to terminate: "+list, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
 				return cluster.Drain(ctx, func(now admin.DrainProgress) {
-					show(because(fmt.Sprintf("draining %d shards and %d journal segments", now.Shards, now.Segments), now.Waiting))
+					show(because(fmt.Sprintf("draining %d shards and %d journal segments", now.Shards, now.Segments), cmp.Or(now.Waiting, now.Stage)))
 				}, names...)
 			})
 		},

@@ -69,6 +69,12 @@ func (g Gate) Check(at Level) error {
 		"Run this release on every node, and then `shoal upgrade finalize`", ErrNotFinalized, at, g.Level, g.name)
 }
 
+// PreparedShrink lets a drain go by the stages of config.Shrink. A node of 0.5.0 would not pass those on.
+var PreparedShrink = Gate{6, "preparing a shrink"}
+
+// LentBlocks is what a node must know to be asked for the blocks of a shard that it hands off.
+var LentBlocks = Gate{6, "lending metadata"}
+
 // ReplacedCredential lets a client keep its id under another credential. A node of 0.5.0 would take it for a stranger.
 var ReplacedCredential = Gate{6, "replacing a mount's credential"}
 

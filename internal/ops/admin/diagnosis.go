@@ -302,6 +302,9 @@ func (s *sight) shardWaits() (waits []string) {
 
 func (s *sight) waits() []string {
 	waits := s.shardWaits()
+	if stage := s.shrinkStage(); stage != "" {
+		waits = append(waits, "the shrink is "+stage)
+	}
 	holdings := planner.Holdings(s.Config)
 	for _, n := range s.Nodes {
 		if held := holdings[n.Volume]; n.Departing() && len(waits) < mostWaits {

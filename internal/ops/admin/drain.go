@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 )
 
@@ -14,6 +15,8 @@ type DrainProgress struct {
 	Nodes    int // that are not yet safe to terminate
 	Shards   int // that they own
 	Segments int // with a replica on their volumes
+	// Stage says in plain words what a prepared shrink is doing, if this is one.
+	Stage string
 	// Waiting says in plain words what holds the drain up, if anything does.
 	Waiting string
 }
@@ -48,7 +51,7 @@ func (c *Cluster) drain(ctx context.Context, progress func(DrainProgress), reque
 		if i := slices.IndexFunc(names, func(name ident.NodeName) bool { return !slices.Contains(s.Barred, name) }); i >= 0 {
 			return true, fmt.Errorf("the drain of node %s was undone: it is not safe to terminate", names[i])
 		}
-		now = DrainProgress{}
+		now = DrainProgress{Stage: s.shrinkStage()}
 		holdings := planner.Holdings(s.Config)
 		for _, n := range s.Nodes {
 			// Whoever terminates a machine goes by its name, so each volume that has had one of the names counts.
@@ -62,6 +65,35 @@ func (c *Cluster) drain(ctx context.Context, progress func(DrainProgress), reque
 		show(s.obstacle())
 		return now.Nodes == 0, nil
 	})
+}
+
+// shrinkStage describes the stage of a config.Shrink, or returns "".
+func (s *sight) shrinkStage() string {
+	var toCopy, pushing, late, lending int
+	for _, report := range s.view().Alive {
+		n := s.NodeByBoot(report.Boot)
+		switch {
+		case n == nil:
+		case !n.Departing():
+			if toCopy += int(report.Shrink.ShardsToCopy); report.Shrink.Congested {
+				late++
+			}
+		case !report.CachePushed:
+			pushing++
+		case report.Shrink.Lending:
+			lending++
+		}
+	}
+	switch s.Shrink.Stage {
+	case config.Preparing:
+		return fmt.Sprintf("preparing, with the metadata of %d shards and the hot chunks of %d nodes to copy", toCopy, pushing)
+	case config.Moving:
+		return fmt.Sprintf("moving shards in waves, with %d of the nodes that stay too busy for more", late)
+	case config.Lending:
+		return fmt.Sprintf("lending, with the caches of %d leaving nodes still in use", lending)
+	default:
+		return ""
+	}
 }
 
 // Undrain reverses a drain that has not finished, and lets the nodes of one that has join again.

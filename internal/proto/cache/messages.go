@@ -133,6 +133,8 @@ type pushRequest struct {
 	Sizes []uint32 // of each one's part of the payload
 	// Written says of each whether it has just been written.
 	Written []bool
+	// Proven says of each whether readers have come back to it. A node of 0.5.0 leaves it out.
+	Proven []bool
 }
 
 type historyReply struct {

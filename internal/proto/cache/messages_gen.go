@@ -510,8 +510,8 @@ func (z *peekRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
 		o, err = z.Names[za0001].MarshalMsg(o)
@@ -527,6 +527,10 @@ func (z *pushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Written)))
 	for za0003 := range z.Written {
 		o = msgp.AppendBool(o, z.Written[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Proven)))
+	for za0004 := range z.Proven {
+		o = msgp.AppendBool(o, z.Proven[za0004])
 	}
 	return
 }
@@ -615,6 +619,31 @@ func (z *pushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proven")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Proven) >= int(zb0005) {
+			z.Proven = (z.Proven)[:zb0005]
+		} else {
+			z.Proven = make([]bool, zb0005)
+		}
+		for za0004 := range z.Proven {
+			z.Proven[za0004], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proven", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -633,7 +662,7 @@ func (z *pushRequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += z.Names[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Written) * (msgp.BoolSize))
+	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Written) * (msgp.BoolSize)) + msgp.ArrayHeaderSize + (len(z.Proven) * (msgp.BoolSize))
 	return
 }
 

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -59,6 +60,11 @@ func (s *Service) awaitLink(ctx context.Context, addr string) error {
 // Leave saves the list of this node's hot chunks, and pushes them to their next holders, the hottest first, until it is
 // done or ctx ends. The service keeps answering, so nothing needs undoing if the node stays after all.
 func (s *Service) Leave(ctx context.Context) {
+	s.leave(ctx, leaveMemories*s.local.memory.capacity, manner{leaving: true}, s.local.hottest)
+}
+
+// leave is Leave for up to so many bytes of some chunks.
+func (s *Service) leave(ctx context.Context, left int64, how manner, chunks iter.Seq2[chunk.Name, chunk.Summed]) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() {
@@ -67,19 +73,19 @@ func (s *Service) Leave(ctx context.Context) {
 		s.warmer.save(ctx, false)
 	})
 	var step []named
-	stepBytes, left := 0, leaveMemories*s.local.memory.capacity
-	for name, whole := range s.local.hottest {
-		item := named{name: name, whole: whole, zone: s.self.zone}
+	stepBytes := 0
+	for name, whole := range chunks {
+		item := named{name: name, whole: whole, queue: how.into, zone: s.self.zone}
 		step, stepBytes, left = append(step, item), stepBytes+item.size()+backlogEntryOverhead, left-int64(item.size())
 		if left <= 0 || ctx.Err() != nil {
 			break
 		}
 		if leaveStepBytes.Reached(stepBytes) {
-			s.distribute(ctx, step, manner{leaving: true})
+			s.distribute(ctx, step, how)
 			step, stepBytes = nil, 0
 		}
 	}
-	s.distribute(ctx, step, manner{leaving: true})
+	s.distribute(ctx, step, how)
 }
 
 // leaving reports whether this node is in the cluster, and no longer among those that chunks are placed on.
@@ -90,8 +96,9 @@ func (s *Service) leaving() bool {
 
 // manner says how chunks are pushed.
 type manner struct {
-	leaving  bool // This node keeps none of them, and offers each before it sends it.
-	yielding bool // They wait for the link, as YieldTo describes.
+	leaving  bool  // This node keeps none of them, and offers each before it sends it.
+	yielding bool  // They wait for the link, as YieldTo describes.
+	into     queue // The chunks that leave pushes start there.
 }
 
 // distribute sends chunks to their holders, all holders at once. A holder that fails loses its share.
@@ -149,6 +156,7 @@ func describe(items []named) *pushRequest {
 	for _, item := range items {
 		request.Names, request.Sizes = append(request.Names, item.name), append(request.Sizes, uint32(item.size()))
 		request.Written = append(request.Written, item.queue == expected)
+		request.Proven = append(request.Proven, item.queue == protected)
 	}
 	return request
 }

@@ -87,6 +87,7 @@ type Config struct {
 	Policy Policy
 	// FinalizeTo is the level that FinalizeAt is for.
 	FinalizeTo level.Level
+	Shrink     Shrink
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.

@@ -73,8 +73,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 33
-	o = append(o, 0xdc, 0x0, 0x21)
+	// array header, size 34
+	o = append(o, 0xdc, 0x0, 0x22)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -255,6 +255,11 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.FinalizeTo))
+	o, err = z.Shrink.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shrink")
+		return
+	}
 	return
 }
 
@@ -858,6 +863,14 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Shrink.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shrink")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -924,7 +937,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0015 := range z.Claims {
 		s += 1 + z.Claims[za0015].Name.Msgsize() + msgp.StringPrefixSize + len(z.Claims[za0015].By)
 	}
-	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize() + msgp.Uint8Size
+	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize() + msgp.Uint8Size + z.Shrink.Msgsize()
 	return
 }
 

@@ -65,6 +65,8 @@ type Shard struct {
 	Snapshots int
 	// Vacate is the position through which the log is on volumes that the cluster wants to be rid of.
 	Vacate ident.Pos
+	// Eager means that the shard is soon to move, and had better leave little to its next owner.
+	Eager bool
 
 	// Pressure is how full the fullest of the log's volumes is. Above HighPressure, Heaviest is the most that any of
 	// the node's shards last had as its Work.Pressing.
@@ -135,7 +137,7 @@ func Decide(s *Shard) (work Work) {
 			work.FlushThrough, work.Unhurried = s.Visible, dirty
 		case vacating || overdue && (s.Pressure > HighPressure || dirty < WorthPut):
 			work.FlushThrough = s.Visible
-		case overdue || (dirty >= s.FlushAt || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
+		case overdue || (dirty >= s.FlushAt || s.Eager && dirty >= WorthPut || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
 			if work.FlushThrough = s.Ages.OlderThan(min(settleFor, age/2)); work.FlushThrough < oldest {
 				work.FlushThrough = s.Visible
 			}

@@ -59,6 +59,7 @@ func TestDecide(t *testing.T) {
 		"much that is still growing waits":        {dirtyFor(9, 16*mib, nil), Work{SpareAfter: sparing}},
 		"many patches count as much":              {dirtyFor(10, mib, func(s *Shard) { s.Patches = 8193 }), paced(mib, flush(last-5, sparing))},
 		"a checkpoint waits for no turn":          {dirtyFor(10, 16*mib, func(s *Shard) { s.OverlayTooLarge = true }), flush(last-5, sparing)},
+		"a shard that is to move flushes less":    {dirtyFor(10, mib, func(s *Shard) { s.Eager = true }), paced(mib, flush(last-5, sparing))},
 		"nothing hidden goes":                     {dirtyFor(120, mib, func(s *Shard) { s.Visible = s.OldestPatch - 1 }), Work{}},
 		"what was spared is not overdue":          {dirtyFor(200, 20*mib, func(s *Shard) { s.Spared = Spared{last - 50, 19 * mib} }), Work{SpareAfter: sparing}},
 		"a stuck shard flushes with no patch":     {dirtyFor(0, 0, func(s *Shard) { s.Patches, s.Stuck = 0, true }), flush(last, SpareNothing)},

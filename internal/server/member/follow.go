@@ -30,6 +30,7 @@ type follower struct {
 	serial  uint64
 
 	pushing   *task
+	unhurried bool // pushing is part of a config.Shrink
 	rejoining *task
 	stop      *stopAttempt
 }
@@ -156,7 +157,7 @@ func (f *follower) follow(c *config.Config) (over bool, outcome error) {
 		f.epoch = c.Epoch
 		f.o.Work.Configure(c)
 	}
-	f.followDrain(self)
+	f.followDrain(c, self)
 	f.followStop(c)
 	if self.Restarting && f.pushing.ended() && !c.InOpenSegment(f.o.Volume) {
 		return true, ErrRestart
@@ -175,18 +176,25 @@ func (f *follower) rejoin() (over bool, outcome error) {
 	return false, nil
 }
 
-func (f *follower) followDrain(self *config.Node) {
-	if !self.Leaving {
+// followDrain pushes the cache of a node that is leaving. It starts over if a shrink has to hurry, since it then lends nothing.
+func (f *follower) followDrain(c *config.Config, self *config.Node) {
+	unhurried, timeout := c.Shrink.Stage != config.NoShrink && self.Departing() && f.quitting.Load() == 0, pushCacheTimeout
+	if !self.Leaving || f.unhurried && !unhurried {
 		f.pushing.abandon()
 		f.pushing = nil
-	} else if f.pushing == nil {
-		f.pushing = f.start(func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, pushCacheTimeout)
-			defer cancel()
-			f.o.Work.PushCache(ctx)
-			return nil
-		})
 	}
+	if !self.Leaving || f.pushing != nil {
+		return
+	}
+	if f.unhurried = unhurried; unhurried {
+		timeout = planner.LongestPreparation
+	}
+	f.pushing = f.start(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		f.o.Work.PushCache(ctx, unhurried)
+		return nil
+	})
 }
 
 // followStop resumes only on the word of the configuration, which rules out that the attempt can still succeed.

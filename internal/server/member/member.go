@@ -44,8 +44,8 @@ type Work interface {
 	Configure(*config.Config)
 	// Report fills in all but Boot, Serial, Epoch, Knows, WithoutBucket, RegainedBucket and the steps of a drain or a stop.
 	Report() planner.Report
-	// PushCache passes the hottest chunks on to the nodes that stay.
-	PushCache(ctx context.Context)
+	// PushCache passes the hottest chunks on to the nodes that stay. A node that is unhurried will lend the others for a while.
+	PushCache(ctx context.Context, unhurried bool)
 
 	// These are as in shard.Host.
 	Flush(ctx context.Context) error

@@ -67,8 +67,8 @@ func (w *idleWork) Report() planner.Report {
 	return report
 }
 
-func (w *idleWork) PushCache(context.Context)     {}
-func (w *idleWork) Quiesce(context.Context) error { return nil }
+func (w *idleWork) PushCache(context.Context, bool) {}
+func (w *idleWork) Quiesce(context.Context) error   { return nil }
 
 func (w *idleWork) Flush(context.Context) error {
 	w.flushes.Add(1)

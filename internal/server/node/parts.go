@@ -56,12 +56,14 @@ type parts struct {
 	jobs       jobReports
 
 	// Only Report uses these.
-	loads    map[config.SegmentID]meter
-	served   meter // from the cache
-	worked   meter
-	traffic  trafficMeter
-	measured clock.Instant
-	greeting burstDetector
+	loads     map[config.SegmentID]meter
+	served    meter // from the cache
+	worked    meter
+	traffic   trafficMeter
+	measured  clock.Instant
+	greeting  burstDetector
+	lending   lendingMeter
+	shrinking bool // as Configure has last found
 }
 
 // meter turns a count into a moving average of its rate.
@@ -91,6 +93,7 @@ func (p *parts) Configure(c *config.Config) {
 	p.journal.Configure(c)
 	p.router.Update(route.FromConfig(c))
 	p.host.Configure(c)
+	p.shrinking = c.Shrink.Stage != config.NoShrink
 	lineage := c.Lineage()
 	p.server.SetLife(c.CacheID, func(life ident.CacheID) bool { return lineage.Includes(life, 0) })
 }
@@ -160,6 +163,7 @@ func (p *parts) Report() planner.Report {
 		})
 	}
 	report.Traffic = p.traffic.after(now.Sub(p.measured), p.server.Flow(), p.peers.Flow(), requests, journal.Volume)
+	report.Shrink = p.reportShrink(now.Sub(p.measured))
 	p.loads, p.measured, report.Load = loads, now, uint32(load)
 	report.Work = uint32(p.worked.perSecond)
 	return report
@@ -179,9 +183,12 @@ func (p *parts) putsFail() bool {
 	return failing
 }
 
-func (p *parts) PushCache(ctx context.Context) {
-	p.audit.FlushBriefly(ctx)
-	p.cache.Leave(ctx)
+func (p *parts) PushCache(ctx context.Context, unhurried bool) {
+	if p.audit.FlushBriefly(ctx); unhurried {
+		p.cache.Bequeath(ctx)
+	} else {
+		p.cache.Leave(ctx)
+	}
 }
 
 func (p *parts) Flush(ctx context.Context) error { return p.host.Flush(ctx) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 const (
@@ -27,7 +28,7 @@ var (
 func (p *plan) balance() {
 	open := p.openNodes()
 	unheard := func(n *node) bool { return !n.alive() && !n.dead }
-	if len(open) < 2 || slices.ContainsFunc(open, func(n *node) bool { return !n.mayOwn() }) ||
+	if len(open) < 2 || p.Shrink.Stage != config.NoShrink || slices.ContainsFunc(open, func(n *node) bool { return !n.mayOwn() }) ||
 		slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinTimeout) || !p.joinsOver(joinLull) {
 		return
 	}

@@ -79,7 +79,7 @@ func (m *model) boot(i, zones int, emptyDisk bool) {
 	m.ids++
 	join := planner.Join{
 		Name: nodeName(i), Zone: ident.Zone(rune('a' + i%zones)), Addr: "somewhere", Volume: ident.Volume(m.ids), Boot: ident.Boot(m.ids),
-		Seen: m.c.Epoch, CacheID: ident.CacheID(m.ids + 1), Knows: level.Previous,
+		Seen: m.c.Epoch, CacheID: ident.CacheID(m.ids + 1), Knows: m.c.Level,
 	}
 	if n := m.c.NodeByName(join.Name); n != nil {
 		m.silence(n.Boot)

@@ -79,6 +79,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	}
 	if p.Run == config.Running || p.Run == config.Settling {
 		p.recoverShards()
+		p.followShrink()
 		p.evacuate() // first, since nodes take part in only so many handoffs at once
 		p.replaceReplicas()
 		p.skipPositions()
@@ -347,22 +348,23 @@ func (p *plan) joinsOver(lull time.Duration) bool {
 
 // removeNodes forgets the nodes that have drained, or have long been down, once no segment needs them.
 func (p *plan) removeNodes() {
-	var spent []ident.Volume
+	var spent []*node
 	for _, n := range p.everyNode() {
 		drained := n.Departing() && (n.dead || n.ailing() || n.overdue() || n.alive() && (n.report.CachePushed || n.report.Probes.Unproven == config.SlowNetwork))
 		// A shunned node that was forgotten would only join again.
 		if drained && !p.mayBeZonesLast(n, (*node).alive) || n.dead && !n.CutOff && (n.Former != "" || p.age(n.Since) >= n.forgetAfter()) {
-			spent = append(spent, n.Volume)
+			spent = append(spent, n)
 		}
 	}
 	if len(spent) == 0 {
 		return
 	}
 	holdings := Holdings(p.Config)
-	for _, volume := range spent {
-		if holdings[volume] != (Holding{}) {
-			continue
-		}
+	var volumes []ident.Volume // Each removal moves the nodes that spent points to.
+	for _, n := range p.holdBackExits(those(spent, func(n *node) bool { return holdings[n.Volume] == Holding{} })) {
+		volumes = append(volumes, n.Volume)
+	}
+	for _, volume := range volumes {
 		switch n := p.NodeByVolume(volume); {
 		case n.Passing:
 			drop(p.Config, volume)

@@ -211,7 +211,7 @@ func (p *plan) evacuate() {
 	for _, from := range p.nodes {
 		// A stop needs a handoff only from an owner that could not flush.
 		cannotFlush := from.estranged || from.Fault == config.NoBucket || p.othersFlushBetter(from)
-		if !cannotFlush && (p.Run != config.Running || !from.Leaving && !from.ailing()) {
+		if !cannotFlush && (p.Run != config.Running || !from.Leaving && !from.ailing()) || p.unhurried(from) {
 			continue
 		}
 		for _, shard := range slices.Clone(from.owns) {

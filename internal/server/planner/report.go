@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Clients Build Expiring Detour Failure Throttling Traffic ShardStatus Final
+//msgp:vartuple Report Clients Build Expiring Detour Failure Throttling Traffic ShrinkReport ShardStatus Final
 //msgp:limit arrays:65536
 //msgp:replace level.Level with:uint8
 
@@ -76,6 +76,18 @@ type Report struct {
 	Traffic    Traffic
 	// OnlyThrottled is for how long every read of the configuration has been throttled, if no recent pulse has passed either.
 	OnlyThrottled time.Duration
+	Shrink        ShrinkReport
+}
+
+// ShrinkReport is a node's part in a config.Shrink.
+type ShrinkReport struct {
+	// Former has the leavers' shards that the node has owned before. It has yet to prepare for ShardsToCopy of them.
+	Former       []ident.Shard
+	ShardsToCopy uint32
+	// Congested is set while the node's commits are late.
+	Congested bool
+	// Lending is set while clients or other nodes still read much from its caches.
+	Lending bool
 }
 
 // Traffic is how many bytes a node has lately moved in each second.

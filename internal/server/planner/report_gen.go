@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/tinylib/msgp/msgp"
@@ -582,8 +583,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 33
-	o = append(o, 0xdc, 0x0, 0x21)
+	// array header, size 34
+	o = append(o, 0xdc, 0x0, 0x22)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -693,6 +694,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Traffic.Journal)
 	o = msgp.AppendUint64(o, z.Traffic.Link)
 	o = msgp.AppendDuration(o, z.OnlyThrottled)
+	o, err = z.Shrink.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shrink")
+		return
+	}
 	return
 }
 
@@ -1145,6 +1151,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Shrink.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shrink")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1175,7 +1189,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Failing {
 		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
 	}
-	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + 1 + msgp.Float64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
+	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + 1 + msgp.Float64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + z.Shrink.Msgsize()
 	return
 }
 
@@ -1412,6 +1426,105 @@ func (z *ShardStatus) Msgsize() (s int) {
 		s += z.Needed[za0001].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.DurationSize + msgp.Uint32Size + z.Watermarks.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + z.Used.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ShrinkReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+	for za0001 := range z.Former {
+		o, err = z.Former[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Former", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.ShardsToCopy)
+	o = msgp.AppendBool(o, z.Congested)
+	o = msgp.AppendBool(o, z.Lending)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShrinkReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Former")
+			return
+		}
+		if zb0002 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Former) >= int(zb0002) {
+			z.Former = (z.Former)[:zb0002]
+		} else {
+			z.Former = make([]ident.Shard, zb0002)
+		}
+		for za0001 := range z.Former {
+			bts, err = z.Former[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShardsToCopy, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardsToCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Congested, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Congested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lending, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShrinkReport) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Former {
+		s += z.Former[za0001].Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

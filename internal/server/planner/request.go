@@ -128,7 +128,9 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 	case r.Policy != nil:
 		return draft.ChangePolicy(r.Policy)
 	case len(r.Drain) > 0:
-		changed, err = drain(draft, r.Drain, false)
+		if changed, err = drain(draft, r.Drain, false); changed && r.ForGood { // A drain by signal has a deadline.
+			draft.PrepareShrink()
+		}
 		return err == nil && r.ForGood && bar(draft, r.Drain, r.Park) || changed, err
 	case r.Restart != "":
 		return drain(draft, []ident.NodeName{r.Restart}, true)

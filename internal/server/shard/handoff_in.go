@@ -45,6 +45,9 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 	connected := connectAhead(o.ctx, h.Peers, cfg, from, cfg.Segment(config.SegmentID{Shard: o.id, Epoch: o.epoch}))
 	preview, _, err := callWithRetry(o, previewMethod, from.Addr, req)
 	if err == nil && from != self {
+		if err := (lender{h, o.id, *from}).takeOn(o.ctx); err != nil {
+			o.logger.Debug("not all hot blocks were copied, so the rest will be borrowed", "error", err)
+		}
 		// A run is missing if the old owner has merged it away meanwhile.
 		failure := o.warm(from.Addr, preview.Manifest)
 		if wire.Is(failure, wire.Corrupt) {

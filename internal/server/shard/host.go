@@ -94,6 +94,7 @@ type Host struct {
 	admitting     *semaphore.Weighted // It is held while a new project is checked and begun.
 	totals        treeTotals
 	invited       invitations
+	homecoming    homecoming
 	serving       [ident.MaxShards]atomic.Pointer[owner]
 
 	stalledWrites atomic.Int64
@@ -190,6 +191,7 @@ func (h *Host) Configure(cfg *config.Config) {
 		if s := h.assignments[id]; s != nil && !mayServe(cfg.Shards[i].Including(s.epoch), s.epoch) {
 			s.cancel(errSuperseded)
 			delete(h.assignments, id)
+			h.homecoming.leftIn[id] = cfg.Epoch
 		}
 		last := len(segments) - 1
 		if last >= 0 && segments[last].Owner == h.Self && !segments[last].Closed &&
@@ -197,6 +199,9 @@ func (h *Host) Configure(cfg *config.Config) {
 			h.assignments[id] = h.claim(cfg, id, segments[last].Epoch)
 		}
 	}
+	h.homecoming.follow(h, cfg)
+	self := cfg.NodeByBoot(h.Self)
+	h.pace.eager.Store(cfg.Shrink.Stage != config.NoShrink && self != nil && self.Departing())
 }
 
 // mayServe reports whether the segment of an epoch is the newest, or is followed only by its handoff.

@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
 //msgp:vartuple excerptsReply excerpt
-//msgp:vartuple handoffRequest previewReply copyReply runRequest workingSetPage transferReply recordAge namedFile prefetchRequest prefetchBudget coldRead
+//msgp:vartuple handoffRequest previewReply copyReply runRequest hotBlocksRequest workingSetPage transferReply recordAge namedFile prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
 
 // excerptsReply says where the bytes of a range are. What no excerpt covers is zeros.
@@ -110,6 +110,12 @@ type runRequest struct {
 	Shard          ident.Shard
 	Run            chunk.Object
 	Offset, Length int64
+}
+
+// hotBlocksRequest is as tier.Tier.HotBlocks.
+type hotBlocksRequest struct {
+	Shard     ident.Shard
+	MostBytes int64
 }
 
 // workingSetPage names a page as tier.ExportWorkingSet does. A reply has one as its payload, and names the next.

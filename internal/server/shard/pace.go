@@ -31,6 +31,9 @@ const (
 	// A drain that is due has dueSlots, which keep a link full, and four times as many until calls are late. More would end
 	// no sooner, and leave calls no share of it.
 	dueSlots = 4
+
+	// eagerWithin is the time in which a leaver of a prepared shrink flushes its backlog.
+	eagerWithin = 30 * time.Second
 )
 
 // pace keeps flushes and the work of a resize from crowding out clients' requests, unless that would make a drain miss its notice.
@@ -39,7 +42,8 @@ type pace struct {
 	pauses   *semaphore.Weighted
 	flushed  *rate.Limiter // bytes, to empty volumes that are leaving
 
-	queue flushQueue // of all other flushes
+	queue flushQueue  // of all other flushes
+	eager atomic.Bool // as in flushpolicy.Shard
 	slots flushSlots
 
 	flushTurn    chan struct{} // held by the one flush that waits for flushed
@@ -61,6 +65,14 @@ func newPace(timeLeft func() (time.Duration, bool)) *pace {
 		pauses:    semaphore.NewWeighted(pausesAtOnce),
 		flushed:   newFlushLimiter(),
 	}
+}
+
+// backlogTime returns the time in which the flushes that wait in the queue should have gone.
+func (p *pace) backlogTime(flushAfter time.Duration) time.Duration {
+	if p.eager.Load() {
+		return min(eagerWithin, flushAfter/2)
+	}
+	return flushAfter / 2
 }
 
 // tooLateFor reports whether a drain is due before work that takes so long would end.

@@ -42,6 +42,7 @@ func (h *Host) servePeers() {
 	h.serveProjects()
 	h.serveTreeJobs()
 	h.servePublications()
+	h.serveLending()
 	previewMethod.Handle(h.Server, h.preview)
 	copyMethod.Handle(h.Server, h.sendCopy)
 	copyLeasesMethod.Handle(h.Server, h.sendLeases)

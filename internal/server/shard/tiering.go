@@ -153,7 +153,7 @@ func (o *owner) tierLoop() {
 		work := o.workDue(now, collect)
 		if work.Paced > 0 && o.host.pace.queue.await(o.ctx, func() turnRequest {
 			work = o.workDue(o.host.Clock.Now(), collect)
-			return turnRequest{min(work.Paced, packsPerRound*packBytes), o.host.FlushAfter / 2, o.log.Pressure()}
+			return turnRequest{min(work.Paced, packsPerRound*packBytes), o.host.pace.backlogTime(o.host.FlushAfter), o.log.Pressure()}
 		}) != nil {
 			return
 		}
@@ -204,6 +204,7 @@ func (o *owner) workDue(now clock.Instant, collect bool) flushpolicy.Work {
 	s := flushpolicy.Shard{
 		Trimmed: checkpoint.TrimThrough, Checkpointed: checkpoint.Through, Vacate: ident.Pos(o.tiering.vacate.Load()),
 		Pressure: o.log.Pressure(), FlushAt: o.tiering.flushAt, FlushAfter: o.host.FlushAfter, SpareFor: spareFor, Collect: collect,
+		Eager: o.host.pace.eager.Load(),
 	}
 	if s.Pressure > flushpolicy.HighPressure {
 		s.Heaviest = o.host.census().heaviest

@@ -37,6 +37,10 @@ func (l loader) part(ctx context.Context, r *run, part indexPart) (block, error)
 	if b := l.nearby(r, r.partID(part)); b.stored != nil {
 		return b, nil
 	}
+	lent := make([]block, 1)
+	if l.borrow(ctx, r, lent, func(int) BlockID { return r.partID(part) }); lent[0].stored != nil {
+		return lent[0], nil
+	}
 	parts, err := l.parts(ctx, r, part, part+1)
 	if err != nil {
 		return block{}, err
@@ -91,6 +95,10 @@ func (l loader) blocks(ctx context.Context, r *run, x index, first, end int) ([]
 	defer unlock()
 	blocks := make([]block, end-first)
 	from, to := l.fillNearby(r, x, first, blocks)
+	if from < to {
+		l.borrow(ctx, r, blocks, func(i int) BlockID { return r.blockID(x.offset(first + i)) })
+		from, to = l.fillNearby(r, x, first, blocks)
+	}
 	if from < to && l.hold != nil && !isPrefetch(ctx) {
 		if err := l.fetchAround(ctx, r, x, first, blocks); err != nil {
 			return nil, err

@@ -40,7 +40,7 @@ func (l loader) exportCached(r *run, fromDisk bool, page *blockBuilder) {
 			b = l.nearby(r, id)
 		}
 		if b.stored != nil {
-			page.add(string(le.AppendUint32(le.AppendUint64(nil, id.Run), id.Offset)), b.stored)
+			page.add(string(BlockIDs(nil).with(id)), b.stored)
 		}
 		return b
 	}
@@ -62,7 +62,7 @@ func (t *Tier) ImportWorkingSet(shard ident.Shard, page []byte) error {
 	}
 	for i := range blocks.len() {
 		id, stored := blocks.entry(i)
-		if len(id) != 12 {
+		if len(id) != blockIDBytes {
 			return damaged("entry %d of a working set names no block", i)
 		}
 		t.local.PutBlock(BlockID{Run: le.Uint64([]byte(id)), Offset: le.Uint32([]byte(id[8:]))}, bytes.Clone(stored))

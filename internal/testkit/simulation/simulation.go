@@ -154,6 +154,11 @@ func (r *run) play(random *rand.Rand) error {
 			return err
 		}
 	}
+	if own := ident.SeededRandom(^r.shape.load.Seed << 28); ShrinksLimits(r.shape.load.Seed) && oneIn(own, 3) {
+		if err := r.shrinkStorm(own); err != nil {
+			return err
+		}
+	}
 	r.note("the faults are over")
 	time.Sleep(shortestLoad - r.load.Now())
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)

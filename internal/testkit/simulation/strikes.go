@@ -73,13 +73,15 @@ func (r *run) harmLinks(links [][2]string) {
 	r.harm(ends...)
 }
 
-// knownNodes returns those of the newest configuration that any node has. It takes no time, so it changes no seed's course.
-func (r *run) knownNodes() []config.Node {
+func (r *run) knownNodes() []config.Node { return r.knownConfig().Nodes }
+
+// knownConfig returns the newest configuration that any node has. It takes no time, so it changes no seed's course.
+func (r *run) knownConfig() *config.Config {
 	newest := new(config.Config)
 	for _, name := range r.Names(simcluster.AllNodes) {
 		if n := r.Joined(name); n != nil && n.Config().Epoch > newest.Epoch {
 			newest = n.Config()
 		}
 	}
-	return newest.Nodes
+	return newest
 }
