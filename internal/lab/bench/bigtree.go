@@ -42,15 +42,7 @@ func plantCommand() *cobra.Command {
 				counts[ino] = inOne
 			}
 		}
-		operator, err := t.local.Admin(ctx)
-		if err != nil {
-			return err
-		}
-		defer operator.Client.Close()
-		if err := operator.Stop(ctx, nil); err != nil {
-			return err
-		}
-		if err := populate.Files(ctx, operator.Bucket, counts); err != nil {
+		if err := plant(ctx, t.local, counts); err != nil {
 			return err
 		}
 		t.say("Planted. %s/%d is the large directory. Start the nodes with `shoal dev up`.", t.tree, plantedDirs)

@@ -97,6 +97,8 @@ func planFlagSet(p *night.Plan) *pflag.FlagSet {
 	flags.IntVar(&p.Layers, "layers", p.Layers, "assets that each task opens")
 	flags.IntVar(&p.Assets, "assets", p.Assets, "small scene files, on which the clients take leases before the run")
 	flags.Var((*byteSize)(&p.MaxAsset), "largest-asset", "the size of the largest of them (default 16KiB)")
+	flags.IntVar(&p.LargeShards, "large-shards", p.LargeShards, "plant so many large shards, in which each task looks files up; this restarts the local cluster")
+	flags.IntVar(&p.ShardFiles, "shard-files", p.ShardFiles, "empty files in each of those (default 5000000)")
 	flags.IntVar(&p.Textures, "textures", p.Textures, "textures in the tree")
 	flags.Var((*byteSize)(&p.TextureSize), "texture-size", "the size of a texture")
 	flags.IntVar(&p.OpenTextures, "open-textures", p.OpenTextures, "textures that each task holds open")
@@ -152,6 +154,8 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 		err = errors.New("--spot needs --peak")
 	case (f.peak > 0 || f.kill) && (!local || f.share != ""):
 		err = errors.New("--peak and --kill work only on a local cluster, without --share: resize any other yourself, and the run will notice")
+	case f.plan.LargeShards > 0 && (!local || !f.site.startsCluster() && !f.keep && !f.setupOnly):
+		err = errors.New("--large-shards needs a local cluster, and with --dir also --keep, since removing them would take hours")
 	case f.peak > 0 && f.site.startsCluster() && f.peak <= f.site.nodes:
 		err = fmt.Errorf("--peak must be above the %d nodes at the start", f.site.nodes)
 	case f.timing.Steady <= 0 || min(f.timing.WarmUp, f.timing.Peak, f.timing.Settle, f.timing.MaxSettle) < 0:
@@ -271,6 +275,10 @@ func (f *nightFlags) setUp(ctx context.Context, console *console, s *site, targe
 	console.step("Setting up %s, with %d textures and %d assets", plan.Tree, plan.Textures, plan.Assets)
 	if err = night.SetUp(ctx, plan, targets); err == nil && plan.Immutable {
 		err = s.dialer.makeImmutable(ctx, &plan)
+	}
+	if err == nil && plan.LargeShards > 0 {
+		console.step("Planting %d files in each of %d shards", plan.ShardFiles, plan.LargeShards)
+		err = s.plantLargeShards(ctx, &plan)
 	}
 	if err != nil || s.watcher == nil {
 		return plan, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/shoal-fs/shoal/internal/lab/bench/populate"
 	"github.com/shoal-fs/shoal/internal/lab/bench/program"
 )
 
@@ -39,6 +40,15 @@ func (p *Plan) textureDir() string      { return p.Tree + "/textures" }
 func (p *Plan) texture(i int) string    { return fmt.Sprintf("%s/map%04d.tx", p.textureDir(), i) }
 func (p *Plan) shotDir(shot int) string { return fmt.Sprintf("%s/frames/shot%03d", p.Tree, shot) }
 
+// ArchiveDir is one of the LargeShards folders.
+func (p *Plan) ArchiveDir(i int) string { return fmt.Sprintf("%s/archive%d", p.Tree, i) }
+
+// archived returns the nth file of the archive that tasks use. Those lie far apart, so each needs a block of its own.
+func (p *Plan) archived(n int) string {
+	const stride = 2_654_435_761 // a prime
+	return p.ArchiveDir(n%p.LargeShards) + "/" + populate.Name(n/p.LargeShards*stride%p.ShardFiles)
+}
+
 func (p *Plan) asset(i int) program.File {
 	return program.NewFile(p.fixedSeed(), fmt.Sprintf("%s/prop%d.usd", p.assetDir(i), i), MinSmallFile, cmp.Or(p.MaxAsset, MaxSmallFile))
 }
@@ -65,6 +75,9 @@ func (p *Plan) dirs() []string {
 	dirs := []string{p.pluginDir(), p.textureDir()}
 	for i := range p.Shots {
 		dirs = append(dirs, p.shotDir(i))
+	}
+	for i := range p.LargeShards {
+		dirs = append(dirs, p.ArchiveDir(i))
 	}
 	if p.AssetsOf != "" {
 		return dirs

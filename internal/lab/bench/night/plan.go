@@ -73,6 +73,10 @@ type Plan struct {
 	KeepFor   time.Duration `json:"keep_for_ns"`
 	Writer    string        `json:"writer,omitempty"` // of every frame; empty is a mix
 
+	// LargeShards folders have ShardFiles empty files each, and so make their shards large. Each task looks some of them up.
+	LargeShards int `json:"large_shards,omitempty"`
+	ShardFiles  int `json:"shard_files,omitempty"`
+
 	// Immutable has the program and the textures immutable. Assets and plugins stay mutable.
 	Immutable bool `json:"immutable,omitempty"`
 
@@ -88,7 +92,7 @@ func DefaultPlan(cores int, freeDisk int64, rate float64) Plan {
 	plan := Plan{
 		Rate: rate, Think: time.Second, PublishEvery: time.Second,
 		Misses: 2000, Modules: program.PythonModules, Layers: 200, Assets: 2000, Textures: 128, TextureSize: 8 << 20, OpenTextures: 8, Tiles: 256, Shots: 256, KeptFrames: 32,
-		FrameRoom: freeDisk / 3, KeepFor: FlushTime,
+		FrameRoom: freeDisk / 3, KeepFor: FlushTime, ShardFiles: 5_000_000,
 	}
 	bytesPerCoreSecond := 4e6
 	if cores < 8 {
@@ -127,6 +131,8 @@ func (p *Plan) Validate() error {
 		return errors.New("misses, layers, tiles, kept frames and times cannot be negative")
 	case p.Writer != "" && !slices.Contains(WriterNames[:], p.Writer):
 		return fmt.Errorf("there is no writer %q: the writers are %v", p.Writer, WriterNames)
+	case p.LargeShards < 0 || p.LargeShards > 0 && p.ShardFiles < 1:
+		return errors.New("large shards cannot be negative, and each needs at least one file")
 	case p.PublishEvery <= 0:
 		return errors.New("the time between publishes must be above zero")
 	}

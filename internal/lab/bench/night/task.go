@@ -17,6 +17,9 @@ const (
 	// bursts is how many times a task reads some tiles and then thinks.
 	bursts = 4
 
+	// A task looks up archiveLookups files, of the usedInShard that a night uses in each large shard.
+	archiveLookups, usedInShard = 32, 2000
+
 	// polledOneIn is how rarely the compositor looks for a frame before it exists.
 	polledOneIn = 4
 )
@@ -89,6 +92,9 @@ func (w *worker) startProgram() {
 	w.python.Start(w.tree, program.MapSome)
 	for n := range w.Plan.Layers {
 		program.OpenLayer(w.tree, w.Plan.asset(int(w.assets.Uint64())), program.MapSome, n)
+	}
+	for i := 0; i < archiveLookups && w.Plan.LargeShards > 0; i++ {
+		w.tree.CheckStat(w.Plan.archived(w.random.IntN(w.Plan.LargeShards*usedInShard)), 0)
 	}
 	// The name that was absent last time has probably been published since. The next one has probably not.
 	w.lookForPlugin(w.awaited)
