@@ -129,6 +129,9 @@ machines. It must be safe to repeat, and may end any machine at once. Each runs 
 	flags.Float64Var(&o.Policy.NodeLoad, "node-load", 25000, "the `load` that one node should carry, as shoal top shows it")
 	flags.DurationVar(&o.Policy.GrowAfter, "grow-after", 30*time.Second, "how long the load must stay high")
 	flags.DurationVar(&o.Policy.ShrinkAfter, "shrink-after", 10*time.Minute, "how long the load must stay low")
+	// --drain-ahead has a prepared shrink over by the end of its period. It is off because a schedule promises its nodes until then.
+	// Turn it on if they must be gone by then. See journal/preparing-a-shrink.md.
+	flags.DurationVar(&o.Policy.DrainAhead, "drain-ahead", 0, "begin to shrink this long before a period ends, if the load allows; 3m covers most drains")
 	flags.DurationVar(&o.Every, "every", 2*time.Second, "the time between readings")
 	flags.StringVar(&start, "start", "", "the shell `command` that starts a node's machine")
 	flags.StringVar(&stop, "stop", "", "the shell `command` that terminates a drained node's machine")

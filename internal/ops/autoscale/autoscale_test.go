@@ -44,6 +44,28 @@ func TestPeriods(t *testing.T) {
 
 var policy = autoscale.Policy{Zones: 3, Min: 6, Max: 30, NodeLoad: 1000, GrowAfter: 30 * time.Second, ShrinkAfter: 10 * time.Minute}
 
+func TestAScheduledShrinkBeginsEarlyOnlyIfAskedAndTheLoadAllows(t *testing.T) {
+	night, err := autoscale.ParsePeriod("00:00-07:00=30")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		ahead time.Duration
+		load  float64
+		want  string
+	}{{0, 0, "07:10"}, {3 * time.Minute, 0, "06:57"}, {3 * time.Minute, 25_000, "09:00"}} {
+		p := policy
+		p.Schedule, p.DrainAhead = []autoscale.Period{night}, test.ahead
+		decider, now := autoscale.NewDecider(p, 30), time.Time{}
+		for now.Hour() < 9 && decider.Decide(now, test.load, true) == 30 {
+			now = now.Add(time.Minute)
+		}
+		if got := now.Format("15:04"); got != test.want {
+			t.Errorf("%+v: the cluster kept its size until %s", test, got)
+		}
+	}
+}
+
 func TestNoisyLoadDoesNotFlap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	decider, sizes := autoscale.NewDecider(policy, 6), []int{6}

@@ -23,6 +23,8 @@ type Policy struct {
 	NodeLoad float64
 	// The load must call for a change throughout GrowAfter or ShrinkAfter. The schedule grows the cluster at once.
 	GrowAfter, ShrinkAfter time.Duration
+	// DrainAhead, unless it is zero, is how long before the end of a period its nodes begin to drain, if the load allows.
+	DrainAhead time.Duration
 }
 
 // Validate names the first setting that cannot work.
@@ -34,7 +36,7 @@ func (p *Policy) Validate() error {
 		return fmt.Errorf("--min is %d and --max is %d: give at least %d, one for each zone, and no less for --max", p.Min, p.Max, p.Zones)
 	case p.Min%p.Zones != 0 || p.Max%p.Zones != 0:
 		return fmt.Errorf("--min and --max must be multiples of %d, so that the zones stay even", p.Zones)
-	case !(p.NodeLoad >= 1) || p.GrowAfter < 0 || p.ShrinkAfter < 0:
+	case !(p.NodeLoad >= 1) || p.GrowAfter < 0 || p.ShrinkAfter < 0 || p.DrainAhead < 0:
 		return errors.New("--node-load must be at least 1, and no time may be negative")
 	}
 	for _, period := range p.Schedule {
@@ -83,8 +85,12 @@ func (d *Decider) Forget() { d.more, d.fewer = nil, nil }
 // Decide takes a reading, and returns the size that the cluster should now have. A cluster that is not healthy is never
 // shrunk: its load may be low only because it cannot serve.
 func (d *Decider) Decide(now time.Time, load float64, healthy bool) int {
-	scheduled := d.scheduled(now)
-	needed, comfortable := d.fit(load/d.NodeLoad), max(scheduled, d.fit(load/d.NodeLoad/shrinkHeadroom))
+	scheduled := min(d.scheduled(now), d.scheduled(now.Add(d.DrainAhead)))
+	soon := scheduled
+	if d.DrainAhead > 0 { // The wait for a low load must have ended by then.
+		soon = min(soon, d.scheduled(now.Add(d.DrainAhead+d.ShrinkAfter)))
+	}
+	needed, comfortable := d.fit(load/d.NodeLoad), max(soon, d.fit(load/d.NodeLoad/shrinkHeadroom))
 	d.more = d.more.extend(needed > d.size, now, needed, func(a, b int) int { return min(a, b) })
 	d.fewer = d.fewer.extend(comfortable < d.size && healthy, now, comfortable, func(a, b int) int { return max(a, b) })
 	before := d.size
