@@ -13,9 +13,12 @@ so the bucket was sent 1.3 to 1.5 times the bytes that it stored. A trial that g
 | Pace the bytes within each PUT. | Reasoned only. It is the smoothest, but a slow PUT holds its pack's memory, and looks like a sick link to the timeouts. |
 | **One queue for each node, at the rate of its writes.** | Chosen. |
 
-The rate is 1.1 times the last 10 s of writes, and enough more to clear what waits in half of `--flush-after`. From 40% of a journal it doubles with each 4%, and at 65% nothing waits.
+The rate is 1.1 times the last 10 s of writes, and enough more to clear what waits in half of `--flush-after`. From 45% of a journal it doubles with each 4%, and at 65% nothing waits.
 A shard that waits asks the policy again each second. So it leaves the queue once its data is overdue, or once the flushes before it have taken the pressure away. A flush that cannot wait is still charged, so the others make room for it.
 
 A flush below 65% also leaves out the last 5 s of writes, or the younger half of its data. A chunk that was still growing would be stored twice.
+
+**The pace alone gained nothing:** the p99 was 5.8 s with it, and 5.6 without. No shard of that load holds 8 MiB, so none was due before 65%, where nothing waits. The trial had also begun at 20%, which we had taken for a detail.
+So the size that is worth a flush now falls smoothly, from 8 MiB at 30% of a journal to 1 MiB at 45%. Shards fall due one by one, and the journal levels off below the half at which it slows writers. That costs more PUTs only where journals are small for their shards.
 
 A large PUT is no longer hedged while calls are late. Nor is it while others are under way, unless one that began later has ended promptly. That tells a stuck PUT from a full link with no estimate of the link.

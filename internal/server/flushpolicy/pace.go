@@ -12,8 +12,8 @@ const (
 	keepUp = 1.1
 	// leastRate, in bytes a second, makes no queue on any link.
 	leastRate = 1 << 20
-	// From SomePressure on, the rate doubles with each doublesEvery of a journal that fills.
-	doublesEvery = 1.0 / 25
+	// From hurryFrom on, the rate doubles with each doublesEvery of a journal that fills.
+	hurryFrom, doublesEvery = 0.45, 1.0 / 25
 )
 
 // Pace is the rate at which one node flushes. Many shards fall due together, when a journal passes a mark or a drain begins.
@@ -42,5 +42,5 @@ func (p *Pace) Waiting(bytes int64, within time.Duration, pressure float64) {
 
 // Rate is in bytes a second.
 func (p *Pace) Rate() float64 {
-	return max(leastRate, keepUp*p.writes+p.catchUp) * math.Exp2(max(0, p.pressure-SomePressure)/doublesEvery)
+	return max(leastRate, keepUp*p.writes+p.catchUp) * math.Exp2(max(0, p.pressure-hurryFrom)/doublesEvery)
 }

@@ -24,6 +24,9 @@ const (
 	// WorthPut is the least that is.
 	WorthPut = 1 << 20
 
+	// From sparePressure on, the size that is worth a flush halves with each halvesEvery of a journal that fills.
+	halvesEvery = 1.0 / 20
+
 	// maxReplayedBytes caps what a takeover reads, since a record can hold all of a file's attributes or locks.
 	maxReplayedBytes = 64 << 20
 
@@ -137,7 +140,7 @@ func Decide(s *Shard) (work Work) {
 			work.FlushThrough, work.Unhurried = s.Visible, dirty
 		case vacating || overdue && (s.Pressure > HighPressure || dirty < WorthPut):
 			work.FlushThrough = s.Visible
-		case overdue || (dirty >= s.FlushAt || s.Eager && dirty >= WorthPut || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
+		case overdue || (dirty >= s.worthWhile() || manyPatches.Exceeded(s.Patches)) && age >= 2*settleFor:
 			if work.FlushThrough = s.Ages.OlderThan(min(settleFor, age/2)); work.FlushThrough < oldest {
 				work.FlushThrough = s.Visible
 			}
@@ -152,6 +155,18 @@ func Decide(s *Shard) (work Work) {
 	work.Compact = s.Collect && s.Wasteful && s.Pressure <= HighPressure
 	work.Checkpoint = work.FlushThrough > 0 || s.Collect && s.Emptied || untrimmed && overdue || needsCheckpoint
 	return work
+}
+
+// worthWhile returns how many bytes make a flush of settled data worth while. That falls smoothly as a journal fills, so that
+// shards fall due one by one, the heaviest first, and the journal levels off before it slows writers.
+func (s *Shard) worthWhile() int64 {
+	switch {
+	case s.Eager:
+		return min(s.FlushAt, WorthPut)
+	case s.Pressure <= sparePressure:
+		return s.FlushAt
+	}
+	return min(s.FlushAt, max(WorthPut, int64(bigFlush*math.Exp2((sparePressure-s.Pressure)/halvesEvery))))
 }
 
 // pressed reports whether it is the turn of a shard that has held so much of a filling journal for so long.

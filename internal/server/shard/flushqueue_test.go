@@ -44,8 +44,8 @@ func TestFlushesThatFallDueTogetherGoAtThePaceOfTheWriters(t *testing.T) {
 		"a backlog is cleared evenly":    {after: 50 * time.Second, least: 45, most: 55},
 		"it is gone in time":             {after: 102 * time.Second, least: 100, most: 100},
 		"writers raise the pace":         {writes: 40 << 20, after: 10 * time.Second, least: 50, most: 60},
-		"a filling journal raises it":    {pressure: 0.48, after: 10 * time.Second, least: 35, most: 45},
-		"it gives way before high marks": {writes: 40 << 20, pressure: 0.6, after: 4 * time.Second, least: 100, most: 100},
+		"a filling journal raises it":    {pressure: 0.53, after: 10 * time.Second, least: 35, most: 45},
+		"it gives way before high marks": {writes: 40 << 20, pressure: 0.64, after: 4 * time.Second, least: 100, most: 100},
 	} {
 		if gone := clearBacklog(t, test.writes, test.pressure, test.after); gone < test.least || gone > test.most {
 			t.Errorf("%s: %d flushes have gone after %v", name, gone, test.after)
