@@ -465,7 +465,8 @@ func TestRepeatedChangesArePooledByTheirKind(t *testing.T) {
 		share.Records[0].Tasks = append(share.Records[0].Tasks, Task{Due: at, Ended: at, Late: max(slow[at/time.Second], 1)})
 	}
 	pools := summarize(t, share).Pools
-	if len(pools) != 2 || pools[0].Windows != 2 || pools[0].Wait.Count != 200 || pools[0].Ratio != 2 || pools[0].WorstRatio != 5 || pools[1].Ratio != 1 {
+	if len(pools) != 2 || pools[0].Windows != 2 || pools[0].Wait.Count != 200 || pools[0].Ratio != 2 || pools[0].WorstRatio != 5 || pools[1].Ratio != 1 ||
+		pools[0].WorstSpanRatio != 9 || pools[1].WorstSpanRatio != 1 {
 		t.Errorf("got %+v", pools)
 	}
 }

@@ -52,6 +52,8 @@ type PhaseSummary struct {
 	NodesAfter  int `json:"nodes_after"`
 	// Wait is lateness plus the time inside the calls of the charged parts.
 	Wait Spread `json:"wait"`
+	// WorstSpan is Wait for the worst Span of a change, or of the steady phase.
+	WorstSpan Spread `json:"worst_span,omitzero"`
 	// Ratio is Wait.P99 over that of the steady phase, or zero if either has no tasks.
 	Ratio      float64           `json:"p99_ratio"`
 	Late       Spread            `json:"late"`
@@ -183,6 +185,9 @@ func Summarize(shares []*Share, skew time.Duration) (*Summary, error) {
 	}
 	for i, window := range windows {
 		s.Phases = append(s.Phases, r.summarize(window, charged[i]))
+		if window.Phase.Changing() || window.Phase == Steady {
+			s.Phases[i].WorstSpan = r.worstSpan(window, charged[i])
+		}
 	}
 	s.Whole = r.summarize(Window{Phase: WholeRun, From: min(first.Timing.WarmUp, end), To: end}, measured)
 	for i := range s.Phases {

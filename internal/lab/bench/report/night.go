@@ -62,6 +62,9 @@ func headlines(s *night.Summary) []fact {
 	steady := cmp.Or(s.Phase(night.Steady), &s.Whole)
 	for _, p := range s.Pools {
 		detail := fmt.Sprintf("%s of %s tasks, against %s of %s steady", duration(p.Wait.P99), count(p.Wait.Count), duration(steady.Wait.P99), count(steady.Wait.Count))
+		if p.WorstSpanRatio > p.Ratio {
+			detail += fmt.Sprintf("; the worst %.0f s gave %s", night.Span.Seconds(), ratio(p.WorstSpanRatio))
+		}
 		if p.Windows > 1 {
 			detail += fmt.Sprintf("; the worst of %d changes gave %s", p.Windows, ratio(p.WorstRatio))
 		}
