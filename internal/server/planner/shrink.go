@@ -21,6 +21,8 @@ const (
 	// waveEvery spaces out the waves of handoffs. A node whose commits are late sits them out for up to longestWavePause.
 	waveEvery        = 2 * time.Second
 	longestWavePause = 8 * time.Second
+	// A wave is waveShards for each waveScalesAt of a node's share, so that the waves are about as many in any cluster.
+	waveScalesAt = 100
 
 	// In each exitsEvery, a fifth of the leavers may go, or leastExits. Each takes its clients' connections with it.
 	exitsEvery = time.Second
@@ -104,13 +106,13 @@ func (p *plan) moveWave(leavers []*node) {
 	}
 	slices.Sort(shards)
 	receivers := p.nodesThat((*node).mayOwn)
-	shares := p.shareOut(shards, receivers)
+	shares, scale := p.shareOut(shards, receivers), max(1, p.ShardsOfEach()/waveScalesAt)
 	for _, to := range receivers {
 		if to.report.Shrink.Congested && p.age(p.lastArrival(to)) < longestWavePause {
 			continue
 		}
 		for _, shard := range shares[to] {
-			if p.settled(shard) && !waveShards.Reached(to.moving) {
+			if p.settled(shard) && !waveShards.Reached(to.moving/scale) {
 				p.handOff(shard, to)
 				p.Shrink.Step = p.Epoch
 			}
