@@ -13,7 +13,7 @@ A drain by command of a third of the nodes or more now has three stages, which t
 | --- | --- | --- |
 | Preparing | Each node that stays copies the indexes and hot blocks of the shards that it owned before. Leavers push the chunks that readers have come back to, and begin to flush all that is 10 s old. | when all report that they are done, or after 45 s |
 | Moving | Every 2 s, each node that stays takes up to eight shards. One whose commits are late sits out for up to 8 s. | when no leaver has a shard |
-| Lending | Leavers answer reads and lend chunks and blocks. In each second a fifth of them may go, so their connections close gradually. | for a leaver, once its use has fallen to a fifth, or after 45 s |
+| Lending | Leavers answer reads and lend chunks and blocks. In each second a fifth of them may go, so their connections close gradually. | for a leaver, once its use has fallen to a fifth; or after 20 s, if the drain began 50 s ago |
 
 The stages give no authority. Each only delays a step that an ordinary drain takes at once, so the planner may end them at any moment, and a wrong stage costs only time.
 It does so if the cluster is idle, if a node is lost, after four minutes, or if a leaver's shard has a replica on a node that is ill, restarts or has been told to quit.
