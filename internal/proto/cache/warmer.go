@@ -29,6 +29,8 @@ const (
 	// By then a drain has ended, and a node that only restarted is back.
 	shrunkFor = time.Minute
 	lookEvery = time.Second
+	// A load stands still until no shard has moved for movesSettle, but for no more than longestStandstill after it has begun.
+	movesSettle, longestStandstill = 3 * time.Second, 45 * time.Second
 
 	listsAtOnce = 4
 )
@@ -39,6 +41,7 @@ type warmer struct {
 	*Service
 	lists hotLists
 	start atomic.Pointer[time.Time] // of the period that the demand covers
+	moved atomic.Pointer[time.Time] // when shards were last seen to move, or nil
 }
 
 func startWarmer(s *Service, lists hotLists) *warmer {
@@ -71,8 +74,14 @@ func (w *warmer) save(ctx context.Context, forget bool) {
 func (w *warmer) keepWarm() {
 	var most int // of the nodes that the zone has had since the last load began
 	var hadManyAt time.Time
-	stopLoading := func() {}
+	stopLoading, table := func() {}, w.placement().table
 	for clock.Sleep(w.ctx, lookEvery) == nil {
+		if now := w.placement().table; now != table {
+			if now.MovedSince(table) {
+				w.moved.Store(new(time.Now()))
+			}
+			table = now
+		}
 		nodes, caching := w.census()
 		if 2*nodes > most {
 			hadManyAt = time.Now()
@@ -160,7 +169,7 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk, afterShrink bool) 
 				break
 			}
 		}
-		if afterShrink && w.inherit.receiving.Wait(ctx) != nil || w.unhurried.begin(ctx) != nil {
+		if w.awaitCalm(ctx, began) != nil || afterShrink && w.inherit.receiving.Wait(ctx) != nil || w.unhurried.begin(ctx) != nil {
 			break
 		}
 		kept.Add(chunk.Size)
@@ -178,6 +187,16 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk, afterShrink bool) 
 	if loading.Wait(); loaded.Load() > 0 {
 		w.log.Info("loaded the chunks that were hot before", "bytes", loaded.Load(), "took", time.Since(began))
 	}
+}
+
+// awaitCalm leaves a new node's processors and disk to the shards that are arriving, and to their clients.
+func (w *warmer) awaitCalm(ctx context.Context, began time.Time) error {
+	for moved := w.moved.Load(); moved != nil && time.Since(*moved) < movesSettle && time.Since(began) < longestStandstill; moved = w.moved.Load() {
+		if err := clock.Sleep(ctx, lookEvery); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ensure returns the size of a chunk that the cache now has, or zero. A chunk may well have been replaced since it was listed.

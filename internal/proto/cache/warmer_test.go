@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -118,4 +119,30 @@ func TestTheWindowNarrowsWhileRoundTripsAreLate(t *testing.T) {
 	if idle, busy := width(time.Millisecond), width(20*time.Millisecond); idle != widestWindow || busy != narrowestWindow {
 		t.Errorf("it has %d places when idle, and %d when busy", idle, busy)
 	}
+}
+
+func TestLoadingWaitsWhileShardsMove(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster, _ *Reader) {
+		const hot = 12
+		c.flush(0, hot, 256<<10)
+		f := c.newFarm()
+		f.tiles(150, f.among(hot))
+		time.Sleep(saveEvery)
+		c.vanish(0, 3)
+		gets := c.bucket.Stats().Gets
+		c.grow(3)
+		c.setState(config.Joining, 3, 6)
+		time.Sleep(3 * lookEvery / 2)
+		for second := range 10 {
+			c.config.Shards[0].Segments[0].Owner = []ident.Boot{5, 1}[second%2]
+			c.setState(config.Active, 3, 6)
+			time.Sleep(lookEvery)
+		}
+		if early := c.bucket.Stats().Gets - gets; early > 0 {
+			t.Errorf("%d chunks were loaded while a shard moved", early)
+		}
+		if time.Sleep(2 * movesSettle); c.bucket.Stats().Gets-gets != 3*hot {
+			t.Errorf("%d chunks were loaded afterwards", c.bucket.Stats().Gets-gets)
+		}
+	})
 }

@@ -115,6 +115,16 @@ func (t *Table) sameOwners(other *Table, shard ident.Shard) bool {
 	return serving == otherServing && coming == otherComing
 }
 
+// MovedSince reports whether any shard has changed owners since an earlier table, or is doing so.
+func (t *Table) MovedSince(earlier *Table) bool {
+	for shard := range min(t.Shards(), earlier.Shards()) {
+		if !t.sameOwners(earlier, ident.Shard(shard)) {
+			return true
+		}
+	}
+	return false
+}
+
 // Has reports whether a node in the table has the address.
 func (t *Table) Has(addr string) bool { return t.ref(addr) != 0 }
 

@@ -58,10 +58,16 @@ func (p *plan) balanceOwners(open []*node) {
 	for i, n := range open {
 		surplus[n] = len(n.owns) - (len(p.Shards)+len(open)-1-i)/len(open)
 	}
+	scale := 1
+	if p.growsInWaves(surplus) {
+		if scale = max(1, len(open[0].owns)/waveScalesAt); p.age(p.lastMove()) < waveEvery {
+			return
+		}
+	}
 	for moved := true; moved; {
 		moved = false
 		for _, from := range open {
-			if surplus[from] <= 0 || balancingMoves.Reached(from.moving) {
+			if surplus[from] <= 0 || balancingMoves.Reached(from.moving/scale) {
 				continue
 			}
 			var to *node
@@ -81,6 +87,22 @@ func (p *plan) balanceOwners(open []*node) {
 			}
 		}
 	}
+}
+
+// growsInWaves reports whether a busy cluster has at least doubled, and can afford to spread the moves out. Each epoch and each
+// move costs all clients some work, which would otherwise fall into a few seconds. Nodes whose commits are late need relief at once.
+func (p *plan) growsInWaves(surplus map[*node]int) bool {
+	var givers, takers, late int
+	for n, shards := range surplus {
+		if shards < 0 {
+			takers++
+		} else if shards > 0 {
+			if givers++; n.report.Shrink.Congested {
+				late++
+			}
+		}
+	}
+	return takers >= max(givers, fullZones) && late < givers && !p.idle(givers)
 }
 
 // longestSettled returns the node's shard that has gone longest without a move.
@@ -162,7 +184,9 @@ func (p *plan) balanceLoad(open []*node) {
 
 func (p *plan) lastMove() (epoch ident.Epoch) {
 	for shard := range p.eachShard {
-		epoch = max(epoch, p.Shards[shard].Newest().Epoch)
+		if newest := p.Shards[shard].Newest(); newest != nil {
+			epoch = max(epoch, newest.Epoch)
+		}
 	}
 	return epoch
 }

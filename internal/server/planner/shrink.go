@@ -69,7 +69,7 @@ func (p *plan) followShrink() {
 	}
 	everyone := p.everyNode()
 	leavers := those(everyone, p.unhurried)
-	if len(leavers) == 0 || p.shrinkMustHurry() || p.Shrink.Stage == config.Preparing && p.idle() {
+	if len(leavers) == 0 || p.shrinkMustHurry() || p.Shrink.Stage == config.Preparing && p.idle(len(p.openNodes())) {
 		p.Shrink, p.changed = config.Shrink{}, true
 		return
 	}
@@ -91,12 +91,13 @@ func (p *plan) followShrink() {
 	}
 }
 
-func (p *plan) idle() bool {
+// idle reports whether the load would be slight even for so few nodes.
+func (p *plan) idle(nodes int) bool {
 	load := 0
 	for _, n := range those(p.everyNode(), (*node).alive) {
 		load += int(n.report.Load)
 	}
-	return !loadWorthSparing.Reached(load / len(p.openNodes()))
+	return !loadWorthSparing.Reached(load / nodes)
 }
 
 // moveWave gives some more of the leavers' shards to each node that has settled in with the last ones.

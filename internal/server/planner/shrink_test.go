@@ -126,3 +126,19 @@ func TestADeadlineOrAFaultOrAnIdleClusterSkipsTheStages(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyClusterGrowsInWavesUnlessItIsOverloaded(t *testing.T) {
+	for name, test := range map[string]struct {
+		load        uint32
+		late, waves bool
+	}{"busy": {load: 1000, waves: true}, "overloaded": {load: 1000, late: true}, "idle": {}} {
+		m := settledModel(t, 3, 288)
+		m.amend = func(r *planner.Report) { r.Load, r.Shrink.Congested = test.load, test.late }
+		m.handoffs = 0
+		m.grow(3, 12)
+		if m.run(10 * time.Second); m.handoffs < 216 != test.waves {
+			t.Errorf("%s: %d shards have moved", name, m.handoffs)
+		}
+		m.settle(10 * time.Second)
+	}
+}
