@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	waveShards = limit.Declare("shards that a node takes in one wave", 8, 2)
+	waveShards = limit.Declare("shards that a node takes in one wave", 8, 1)
 	// A cluster with less load than this for each node that stays has nobody to spare.
 	loadWorthSparing = limit.Declare("load for which a shrink is prepared", 200, 1)
 )
@@ -113,9 +113,9 @@ func (p *plan) moveWave(leavers []*node) {
 		if to.report.Shrink.Congested && p.age(p.lastArrival(to)) < longestWavePause {
 			continue
 		}
-		for _, shard := range shares[to] {
-			if p.settled(shard) && !waveShards.Reached(to.moving/scale) {
-				p.handOff(shard, to)
+		for rest := shares[to]; !waveShards.Reached(to.moving/scale) && len(rest) > 0; rest = rest[1:] {
+			if p.settled(rest[0]) {
+				p.handOff(rest[0], to)
 				p.Shrink.Step = p.Epoch
 			}
 		}
