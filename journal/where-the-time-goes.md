@@ -49,3 +49,7 @@ An owner in the writer's zone makes one hop short in a real region, but these ma
 
 **Bursts of flushes hurt the journals.** A day node stored between 0 and 250 MB in a second, and what it stores also goes to its cache, on the journal's disk. The disks wrote 134 MB/s for about 60 of journal. One day node's syncs took 150 to 350 ms whenever its disk passed about 250 MB/s,
 and it was twice taken out of service, which doubled every write's time. Its disk was the slower one, since another took 640 MB/s without harm. One night node was taken out too, while it loaded its cache.
+
+## The question for a second run
+
+With one sync, kept names, paced flushes and prepared shrinks, what do whole tasks gain beside 8371325a on the same machines, and where does the time go then? One machine shares one disk among all journals, so it cannot say.
