@@ -100,8 +100,14 @@ func (f *forecast) created(ino ident.Ino, class fileClass) {
 	bucketOf(f.unfinished[:], uint64(ino)).Store(&newFile{ino: ino, class: class})
 }
 
-// frame reports whether the regular file that is about to be made is expected to be one.
-func (f *forecast) frame() bool { return f.frames.Add(-1) >= 0 }
+// frame reports whether the regular file that is about to be made is expected to be one. A frame is often born away from its
+// folder, so one short file with the same suffix is enough to say no.
+func (f *forecast) frame(class fileClass) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	sample := f.sizes[class.anywhere()]
+	return (sample.files == 0 || sample.isLarge()) && f.frames.Add(-1) >= 0
+}
 
 // wrote learns from a write that ends at size. It takes the lock only as a large file doubles.
 func (f *forecast) wrote(ino ident.Ino, size uint64) {

@@ -31,8 +31,12 @@ func placeFrames(t *testing.T, delay time.Duration, moves bool) {
 			w.create(c, ident.Root, fmt.Sprint("earlier", i), syscall.S_IFDIR)
 		}
 		w.write(c, w.create(c, ident.Root, "first", syscall.S_IFREG), 10<<20, []byte("end"))
+		w.put(c, ident.Root, "first.log", 100)
 		for i := range 12 {
 			shot := w.create(c, ident.Root, fmt.Sprint("shot", i), syscall.S_IFDIR)
+			if !w.put(c, shot, "render.log", 100) {
+				w.Errorf("the log of shot %d was sent away", i)
+			}
 			frame := w.create(c, shot, "frame", syscall.S_IFREG)
 			if w.write(c, frame, 10<<20, []byte("end")); !isNear(shot) {
 				shotsAfar++
