@@ -316,20 +316,26 @@ func (v *Volume) addSpare(size int64) error {
 	v.nextNumber++
 	v.mu.Unlock()
 	var err error
-	if spare.File, err = v.disk.Open(slotName(spare.number)); err == nil && !blank {
-		err = spare.Resize(size)
-	}
-	if err == nil { // before any record or stamp, so that a torn write cannot leave those under a label of zeros
-		err = labelFree(spare)
-	}
-	if err == nil && blank {
+	if spare.File, err = v.disk.Open(slotName(spare.number)); err == nil && blank {
 		err = v.fillBlank(&spare, size)
 	} else if err == nil {
-		spare.size = size
+		err = fillZeros(&spare, size)
 	}
 	v.mu.Lock()
 	if spare.File != nil {
 		v.free = append(v.free, spare)
+	}
+	return err
+}
+
+// fillZeros labels the file before it has any record, so that a torn write cannot leave records under a label of zeros.
+func fillZeros(spare *slot, size int64) error {
+	err := spare.Resize(size)
+	if err == nil {
+		err = labelFree(*spare)
+	}
+	if err == nil {
+		spare.size = size
 	}
 	return err
 }

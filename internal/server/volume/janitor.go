@@ -75,7 +75,7 @@ func (v *Volume) nextChore() func() error {
 		return v.removeSpare
 	case sparsest != nil && sparsest.density() <= v.worthCopying():
 		return func() error { return v.copyForward(sparsest) }
-	case len(v.free) > 0 && v.needsStamps(v.free[len(v.free)-1]):
+	case len(v.free) > 0 && v.needsStamps(v.free[len(v.free)-1], footprint):
 		return v.stampSpare
 	case len(v.free) == 0 && footprint+v.fileSize <= v.limit && v.wantsSpare():
 		return func() error { return v.addSpare(v.worthZeroing()) }

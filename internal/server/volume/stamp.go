@@ -115,23 +115,26 @@ func (v *Volume) lacksStamps(active *logFile) bool {
 }
 
 // needsStamps reports whether a free file is worth filling before its use. The caller holds mu.
-func (v *Volume) needsStamps(spare slot) bool {
-	return v.stamping && spare.size > firstRecord && spare.stamped < min(spare.size, v.worthZeroing())/2
+func (v *Volume) needsStamps(spare slot, footprint int64) bool {
+	return v.stamping && spare.stamped < v.worthZeroing()/2 && footprint+v.fileSize-spare.size <= v.limit
 }
 
-// stampSpare fills the next free file, which an earlier release has written. The caller holds mu, which is released around the I/O.
+// stampSpare fills the next free file, which is short or from an earlier release. The caller holds mu, which is released around the I/O.
 func (v *Volume) stampSpare() error {
-	spare := v.takeSpare()
+	spare, size := v.takeSpare(), v.fileSize
 	v.mu.Unlock()
-	err := v.fillBlank(&spare, spare.size)
+	err := v.fillBlank(&spare, size)
 	v.mu.Lock()
 	v.free = append(v.free, spare)
 	return err
 }
 
-// fillBlank makes a file that is labelled free sound as far as size.
+// fillBlank makes a free file sound as far as size. It is labelled first, so that a crash leaves nothing under a label of zeros.
 func (v *Volume) fillBlank(spare *slot, size int64) error {
 	size = size / sector * sector
+	if err := labelFree(*spare); err != nil {
+		return err
+	}
 	if err := spare.Fill(firstRecord, size, v.stampedLayout(spare.number).blank()); err != nil {
 		return err
 	}

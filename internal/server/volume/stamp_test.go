@@ -61,6 +61,19 @@ func TestAFolderWithoutStampsGetsThemWithVersion4(t *testing.T) {
 	})
 }
 
+func TestAShortFreeFileIsFilledBeforeItsNextUse(t *testing.T) {
+	inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
+		v := openStamped(t, disk)
+		v.mu.Lock()
+		check(t, v.addSpare(0))
+		v.wakeJanitor()
+		v.mu.Unlock()
+		if settle(); v.free[len(v.free)-1].stamped != testFileSize {
+			t.Errorf("the spares are %+v", v.free)
+		}
+	})
+}
+
 func TestLargeWritesGetStampedFilesOnlyWhileTheDiskKeepsUp(t *testing.T) {
 	const size, latency = 400 << 10, time.Millisecond
 	for gap, wantStamped := range map[time.Duration]bool{3 * latency: true, latency * 2 / 3: false} {
