@@ -41,7 +41,6 @@ Clusters took turns on the quiet machine, unless the row says otherwise. Times a
 | The same, 32 writers | 2,269; 747 | 2,219; 758 |
 | A frame is born in its writer's zone: zoned writes of 8 KiB | 2,852 | 2,762 |
 | The same, at 64 KiB and at 400 KB | 3,341; 5,279 | 3,213; 5,159 |
-| A request leaves in pieces of 64 KiB, not 256: 400 KB and 1 MiB, on a busy machine | 3,691; 13,938 | 3,552; 12,754 |
 
 **Filling ahead** used to stop at writes of 256 KiB. With stamps it also saves the second sync, so now it stops only if such writes queue as well. The trial never stopped. It matters only until a volume's files are recycled.
 
@@ -49,7 +48,8 @@ Clusters took turns on the quiet machine, unless the row says otherwise. Times a
 so the sleeper gives way unless two others are idle. It gains only on a lightly loaded node, and it rests on the runtime's behaviour, so time it again with each release of Go.
 
 **A frame in its writer's zone** gains less than its one short hop suggests, because an early answer from the writer's own zone already had one. It also sends each byte between zones twice instead of three times.
-The frame's create and rename become transactions, so this is done only where zones are 400 µs apart or more. If all workers are in one zone, its nodes own all the frames, until they become slow enough for [the other rules](placing-frames.md) to send some away.
+The frame's create and rename become transactions, so this is done only where zones are 400 µs apart or more. At first any of the 16 files after a frame counted as one, which would have sent logs and a copied tree's small files away too. One short file with the same suffix now says no.
+If all workers are in one zone, its nodes own all the frames, until they become slow enough for [the other rules](placing-frames.md) to send some away.
 
 ## Tried without gain
 
@@ -59,6 +59,7 @@ The frame's create and rename become transactions, so this is done only where zo
 | Reports always, or never, on the flat network | 2,207 and 2,342 against 2,269. Never reporting saves a third of the mount's CPU. |
 | Sending 64 KiB to both replicas from two goroutines | 1,595 against 1,409. The wake-ups cost more than they overlap. |
 | The owner's reader sends one large copy itself | Within the noise. |
+| A request leaves in pieces of 64 KiB, not 256, so that both ends work at once | 3,552 against 3,691 at 400 KB, and 12,754 against 13,938 at 1 MiB, on a busy machine whose noise was 3 to 5%. That was too little for four times the system calls. |
 | Starting the disk after each 128 KiB | Nothing certain for a lone writer, and 10,318 against 8,629 for eight. |
 | `GOGC=400` | 4,846 against 4,892 at 400 KB, with more CPU, since new memory is dear. |
 

@@ -17,6 +17,7 @@ A call's work is over when the kernel's queue is empty and a dump of all gorouti
 | Batches | The test waits for the end of the work after each system call that changes something |
 | The third replica, which no answer waits for | The same wait |
 | Probes of the disks | The simulator's disk tells them from records |
+| The proof that follows [stamped writes](stamped-sectors.md) within 50 ms, for which no answer waits | Its rule is left out |
 | Flushes | They wait for an hour, and the test writes less than the 8 MiB that may start one |
 | The leases that a mount takes on open files, five times a second | That loop is stopped. Some rows run one turn of it first, since the earlier test counted its calls under those leases |
 | The mount's calls to itself when a caller is slow to wake | They are not counted |

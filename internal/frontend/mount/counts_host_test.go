@@ -26,6 +26,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -136,6 +137,7 @@ type host struct {
 func serveHost(dir string, shards int, answers io.Writer) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
+	defer volume.RuleProofFollows.Omit()() // No answer waits for that sync, which comes at a time of its own.
 	c, err := simcluster.Up(ctx, simcluster.Options{
 		Shards: shards, JournalBytes: 512 << 20, CacheBytes: 128 << 20, FlushAfter: time.Hour, Bucket: &bucket.MemoryOptions{},
 	})

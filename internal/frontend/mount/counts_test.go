@@ -30,16 +30,16 @@ var costs = []costRow{
 	// The columns are the kernel's requests, round trips, commits, syncs on all three journals, and bytes fetched.
 
 	// Changes. The kernel has no timeouts, so it asks about every name and attribute.
-	{"write", cost{1, 1, 1, 6, 0}, onOpenFile((*scene).pwrite)},
+	{"write", cost{1, 1, 1, 3, 0}, onOpenFile((*scene).pwrite)},
 	{"fsync", cost{1, 0, 0, 0, 0}, onOpenFile((*scene).fsync)},
-	{"copy_file_range", cost{2, 1, 1, 6, 0}, onOpenFile((*scene).copyRange)},
-	{"create, close", cost{7, 2, 2, 12, 0}, onOpenFile((*scene).create)},
-	{"create, write, close, rename", cost{15, 4, 4, 24, 0}, onOpenFile((*scene).publish)},
-	{"rename", cost{7, 1, 1, 6, 0}, onOpenFile((*scene).rename)},
-	{"mkdir", cost{4, 1, 1, 6, 0}, onOpenFile((*scene).mkdir)},
-	{"fchmod", cost{1, 1, 1, 6, 0}, onOpenFile((*scene).fchmod)},
-	{"ftruncate", cost{2, 1, 1, 6, 0}, onOpenFile((*scene).ftruncate)},
-	{"lock, unlock", cost{2, 2, 2, 12, 0}, onOpenFile((*scene).lock)},
+	{"copy_file_range", cost{2, 1, 1, 3, 0}, onOpenFile((*scene).copyRange)},
+	{"create, close", cost{7, 2, 2, 6, 0}, onOpenFile((*scene).create)},
+	{"create, write, close, rename", cost{15, 4, 4, 12, 0}, onOpenFile((*scene).publish)},
+	{"rename", cost{7, 1, 1, 3, 0}, onOpenFile((*scene).rename)},
+	{"mkdir", cost{4, 1, 1, 3, 0}, onOpenFile((*scene).mkdir)},
+	{"fchmod", cost{1, 1, 1, 3, 0}, onOpenFile((*scene).fchmod)},
+	{"ftruncate", cost{2, 1, 1, 3, 0}, onOpenFile((*scene).ftruncate)},
+	{"lock, unlock", cost{2, 2, 2, 6, 0}, onOpenFile((*scene).lock)},
 
 	// Reads of a file that the mount has just written, also with no timeouts.
 	{"own stat", cost{3, 0, 0, 0, 0}, onOpenFile((*scene).statAt)},
@@ -48,13 +48,13 @@ var costs = []costRow{
 	{"own read", cost{1, 0, 0, 0, 0}, onOpenFile((*scene).pread)},
 
 	// The same on a file that has been open for a second, on which the mount has taken its lasting leases.
-	{"long open, write", cost{1, 1, 1, 6, 0}, onLongOpenFile((*scene).pwrite)},
+	{"long open, write", cost{1, 1, 1, 3, 0}, onLongOpenFile((*scene).pwrite)},
 	{"long open, fsync", cost{1, 0, 0, 0, 0}, onLongOpenFile((*scene).fsync)},
-	{"long open, copy_file_range", cost{2, 1, 1, 6, 0}, onLongOpenFile((*scene).copyRange)},
-	{"long open, rename", cost{7, 1, 1, 6, 0}, onLongOpenFile((*scene).rename)},
-	{"long open, fchmod", cost{1, 1, 1, 6, 0}, onLongOpenFile((*scene).fchmod)},
-	{"long open, ftruncate", cost{2, 1, 1, 6, 0}, onLongOpenFile((*scene).ftruncate)},
-	{"long open, lock, unlock", cost{2, 2, 2, 12, 0}, onLongOpenFile((*scene).lock)},
+	{"long open, copy_file_range", cost{2, 1, 1, 3, 0}, onLongOpenFile((*scene).copyRange)},
+	{"long open, rename", cost{7, 1, 1, 3, 0}, onLongOpenFile((*scene).rename)},
+	{"long open, fchmod", cost{1, 1, 1, 3, 0}, onLongOpenFile((*scene).fchmod)},
+	{"long open, ftruncate", cost{2, 1, 1, 3, 0}, onLongOpenFile((*scene).ftruncate)},
+	{"long open, lock, unlock", cost{2, 2, 2, 6, 0}, onLongOpenFile((*scene).lock)},
 	{"long open, stat", cost{3, 0, 0, 0, 0}, onLongOpenFile((*scene).statAt)},
 	{"long open, open, close", cost{6, 0, 0, 0, 0}, onLongOpenFile((*scene).reopen)},
 	{"long open, read", cost{1, 0, 0, 0, 0}, onLongOpenFile((*scene).pread)},
@@ -71,8 +71,8 @@ var costs = []costRow{
 	{"warm open, read, close", cost{6, 0, 0, 0, 0}, warm((*scene).readWhole)},
 
 	// These come last, since the owner purges unlinked files at a time of its own.
-	{"unlink", cost{4, 1, 1, 6, 0}, onOpenFile((*scene).unlink)},
-	{"long open, unlink", cost{4, 1, 1, 6, 0}, onLongOpenFile((*scene).unlink)},
+	{"unlink", cost{4, 1, 1, 3, 0}, onOpenFile((*scene).unlink)},
+	{"long open, unlink", cost{4, 1, 1, 3, 0}, onLongOpenFile((*scene).unlink)},
 }
 
 func TestCommonCallsCostWhatTheTableSays(t *testing.T) { newMeter(t).checkCosts(costs) }

@@ -23,6 +23,8 @@ var (
 	RuleProveSyncs = rule.Declare("a flaw in a log file is damage if the proof or a stamp shows that no crash has made it")
 	// RuleProveUnstamped covers what stamps cannot: a file that vanishes whole, and sectors that a crash may leave unsound.
 	RuleProveUnstamped = rule.Declare("an answer waits for a proof, unless its write lies in the stamped part of a file that the proof names")
+	// RuleProofFollows keeps a file that is put back as it was from passing for one whose last writes were torn.
+	RuleProofFollows = rule.Declare("the proof soon covers the writes that have not waited for it")
 	// RuleProveFiles keeps a log file that is missing, empty or out of date from passing for a free one.
 	RuleProveFiles = rule.Declare("a log file that the proof counts and the folder lacks is a loss")
 	// RuleProveBeforeFreeing keeps a crash from leaving a proof that counts a free file.

@@ -47,7 +47,7 @@ const followWithin = 50 * time.Millisecond
 
 // follow is wake for a proof that nobody waits for. The caller holds Volume.mu.
 func (p *prover) follow() {
-	if !p.following {
+	if !p.following && RuleProofFollows.Kept() {
 		p.following = true
 		p.timer.Reset(followWithin)
 	}

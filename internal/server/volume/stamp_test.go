@@ -165,6 +165,29 @@ func TestNoDamageJustAfterAStampedWriteLosesItUnseen(t *testing.T) {
 	}
 }
 
+func TestAnOldCopyOfAStampedFileIsNoticedOnceTheProofHasFollowed(t *testing.T) {
+	noticed := func() (is bool) {
+		inMemory(t, 1, func(t *testing.T, disk *simdisk.Disk) {
+			v := openStamped(t, disk)
+			name := slotName(v.active.number)
+			old := disk.Snapshot().File(name)
+			write(t, v, stream1, 1)
+			time.Sleep(followWithin + time.Millisecond)
+			check(t, v.Close())
+			disk.Put(name, old)
+			is = open(t, disk).MayHaveLost(stream1)
+		})
+		return is
+	}
+	if !noticed() {
+		t.Error("the last record is gone unseen")
+	}
+	defer RuleProofFollows.Omit()()
+	if noticed() {
+		t.Error("nothing went wrong without the rule")
+	}
+}
+
 func TestNoCrashMakesStampsClaimALoss(t *testing.T) { crashAgainAndAgain(t, (*Volume).KeepStamps) }
 
 func TestNoCrashWhileStampedFilesComeAndGoIsALoss(t *testing.T) {
