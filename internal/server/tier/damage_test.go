@@ -2,6 +2,7 @@ package tier
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -194,4 +195,17 @@ func TestJoinedLoadsShareOneWait(t *testing.T) {
 			t.Errorf("%d loads, and %v", loads, err)
 		}
 	})
+}
+
+// A backup walks many shards under one context, which the first failure ends.
+func TestAWalkThatAnothersDamageEndsFindsNoneOfItsOwn(t *testing.T) {
+	b := bucket.NewMemory(bucket.MemoryOptions{})
+	s, _ := filled(t, newTier(b, Options{}), 400)
+	for _, code := range []wire.Code{wire.Corrupt, wire.Stale} {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cancel(wire.Errorf(code, "another shard has failed"))
+		if damage, err := s.Snapshot().Walk(ctx, "", "", func(string, []byte) {}); err == nil || len(damage) > 0 {
+			t.Errorf("the walk finds %+v, with the error %v", damage, err)
+		}
+	}
 }

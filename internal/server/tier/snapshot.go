@@ -108,7 +108,9 @@ func (s *Snapshot) readWhole(ctx context.Context, r *run) (stored []byte, blocks
 		}
 		return nil
 	})
-	if wire.Is(err, wire.Stale) || errors.Is(err, bucket.ErrArchived) {
+	if err != nil && ctx.Err() != nil { // The cause may be another object's damage, which says nothing of this one.
+		return nil, nil, nil, err
+	} else if wire.Is(err, wire.Stale) || errors.Is(err, bucket.ErrArchived) || wire.Is(err, wire.Corrupt) && blocks == nil {
 		blocks, damage = r.allLost(err)
 	} else if err != nil && !wire.Is(err, wire.Corrupt) {
 		return nil, nil, nil, err
