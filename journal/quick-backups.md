@@ -1,0 +1,37 @@
+# A backup that reads only what has changed
+
+A backup with nothing changed took 96 s for 20 million files, beside 105 s for the first. That would be 7 hours for the target's tree. Each backup read every run, and extracted the whole snapshot as a restore would. That is how it knows which packs are needed, and that no chunk still needs the journal.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Skip a shard that has not changed. | On a working farm every shard changes every day, so only a benchmark would gain. |
+| Store an inventory of each run in the vault. | It was the plan. But what a row needs depends on newer runs that hide it, on its inode in another run, and on the snapshot. It would also be a new kind of object to prune. |
+| Send every pack that the checkpoint lists. | It needs no rows at all. But it sends what only other snapshots hold, and no longer checks that each chunk is in its place. |
+| Read the runs that are younger than the oldest pack which the vault lacks. | One pack that only an old snapshot holds makes that all of them. |
+| Run the same extraction on the inodes that can differ. | It was chosen. Only this one was built. |
+
+## Why that is enough
+
+The extraction judges an inode by its own rows, the mark, and the pieces that its chunks use. The last backup has passed it, and has left the vault with all that it needed. So only these can need anything new (`namespace/delta.go`):
+
+1. **Inodes with a row that differs between the two checkpoints.** Those rows are in the runs that only the new one has. A merge carries old rows over, so the runs that only the old one has are read from the vault, and equal rows cancel.
+2. **Inodes that changed between the last snapshot and its checkpoint.** Their rows are the same in both, but the last snapshot did not see them. The old checkpoint's change index and the inodes' numbers name them. Our first sketch missed these.
+3. **Pieces that compaction has moved.** That changes one row, under the inode that first stored the bytes, and no row of the clones that use them. Such a piece counts as needed, whoever uses it.
+
+It remains to know that the vault has lost nothing since. A pack that it lacks may be lost, or may never have been needed. So the catalog has one more field: for each shard, a digest of the listed packs that the vault lacked at the end. 0.5.0 ignores it.
+A list would survive a killed backup that has added some of those packs, but hourly snapshots could make it many megabytes. With the digest, those shards are read whole once.
+
+The quick way can only succeed. After any doubt, damage or missing object the shard is read whole, and that gives the verdict in the same words as before. Each of the three safety rules has a test that leaves it out and sees a restore fail.
+A seeded test makes eight backups of a tree with clones, late links, layers, compaction and other snapshots, and restores each. It passed 60 seeds.
+
+## What it no longer sees
+
+Both of these are faults of the source, which `fsck` and `--verify` still find.
+
+- It does not read the source's copy of an old run that the vault has, just as it never read an old pack. It only checks that both are listed with the same size.
+- If a bug dropped a pack's row while an unchanged file still used it, the full extraction would have missed the pack in the source. Now the backup succeeds, and a later prune, which goes by those rows, deletes the pack.
+
+## Figures
+
