@@ -35,3 +35,14 @@ Both of these are faults of the source, which `fsck` and `--verify` still find.
 
 ## Figures
 
+The trees were planted with empty files on four shards, so all their bytes are metadata. Three nodes, the command and both buckets shared three cores, on a machine whose load was 130 to 200. Both buckets answered in 50 to 200 ms.
+
+| Backup | 4 million files, 0.6 GiB | 14 million, 2.2 GiB | Its processor time and memory at 14 million |
+| --- | --- | --- | --- |
+| The first, one run | 24.3 s | 95.6 s | 96 s and 7.6 GB |
+| Nothing changed, before (57720707), one run | 24.4 s | 84.0 s | 87 s and 8.3 GB |
+| Nothing changed, three runs | 9.9 to 10.6 s | 10.0 to 10.7 s | 0.4 s and 63 MB |
+| After 300 new files and a `chmod` of one folder's, one run | 10.6 s | | |
+
+The time no longer grows with the tree. The goal was a tenth of the first backup's, which 14 million files just miss, at 0.11. Eight of the ten seconds are some sixty requests in turn that every backup makes: the test of the target, the turn, the snapshot, the catalog and the snapshot's deletion. We left those alone, since their order is what keeps overlapping backups safe.
+What still grows is the two listings, at a request for each thousand packs. Changes that are scattered over old files make it read each run that they touch, up to three times, so a shard whose runs are mostly new is read whole.
