@@ -31,6 +31,7 @@ type cluster struct {
 	bucket     *bucket.Memory
 	lists      *bucket.Memory // of hot chunks, apart so that their requests are not counted
 	memory     int64          // of the next nodes, if not nodeMemory
+	disk       int64          // of the next nodes
 	authority  *creds.Authority
 	config     config.Config
 	routers    []*route.Router
@@ -111,8 +112,12 @@ func (c *cluster) grow(count int) {
 		server := wire.NewServer(wire.ServerOptions{Credential: credential, Zone: zoneOf(n)})
 		c.servers = append(c.servers, server)
 		peers, router := c.connect(wire.ClientOptions{Network: c.net.Host(host), Credential: credential, Zone: zoneOf(n), Self: server, SelfAddr: host + ":1"})
+		local := LocalOptions{MemoryBytes: cmp.Or(c.memory, nodeMemory), DiskBytes: c.disk}
+		if c.disk > 0 {
+			local.Dir = c.t.TempDir()
+		}
 		service := NewService(Options{
-			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, LocalOptions{MemoryBytes: cmp.Or(c.memory, nodeMemory)}), Tier: c.newTier(),
+			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, local), Tier: c.newTier(),
 			Router: router, Server: server, Peers: peers, Bucket: c.lists,
 		})
 		c.serve(host, server)

@@ -129,3 +129,29 @@ func TestLargeChunksInUseOutlastAScanWithinTheDisksBounds(t *testing.T) {
 		}
 	})
 }
+
+func TestReadersGetRightBytesFromDisksThatKeepBeingDamaged(t *testing.T) {
+	withCluster(t, 0, func(t *testing.T, c *cluster, _ *Reader) {
+		const chunks, size = 4, 1<<20 - 77
+		c.memory, c.disk = 1, 1<<30
+		c.grow(3)
+		c.flush(0, chunks, size)
+		r, random := c.newReader(zoneOf(0)), rand.New(rand.NewPCG(1, 1))
+		for i := range 600 {
+			n, offset, length := random.IntN(chunks), random.IntN(size), 1+random.IntN(20_000<<(i%2*5))
+			if synctest.Wait(); i%10 == 0 {
+				for _, s := range c.services {
+					if s.local.has(testName(n)) {
+						damage(t, s.local, n, offset)
+					}
+				}
+			}
+			if got, err := r.Read(t.Context(), testName(n), offset, length); err != nil || !bytes.Equal(got, cut(c.chunk(n).Data, offset, length)) {
+				t.Fatalf("read %d, of %d bytes at %d, gave %d others, or the error %v", i, length, offset, len(got), err)
+			}
+		}
+		if hits, noticed := c.sum(func(s Stats) uint64 { return s.Hits }), c.sum(func(s Stats) uint64 { return s.DiskErrors }); hits < 400 || noticed < 30 {
+			t.Errorf("there were %d hits, and damage was noticed %d times", hits, noticed)
+		}
+	})
+}
