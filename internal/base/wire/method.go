@@ -37,12 +37,17 @@ const (
 	Background
 	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
 	Probe
-	// Wide is the first of WideLanes, over which large reads, writes and their copies are spread.
+	// Wide is the first of WideLanes, over which large writes and their copies are spread.
 	Wide
+	// Stream is the first of StreamLanes, over which long reads are spread. No write's answer then waits behind them.
+	Stream = Wide + WideLanes
 )
 
 // WideLanes is how many connections it takes to fill a fast link.
 const WideLanes = 4
+
+// StreamLanes carry about 1 GB/s each, so with Bulk they fill a link of 50 Gbit/s.
+const StreamLanes = 7
 
 // BackgroundRate is how many bytes a second a node spends on moving data that nobody waits for. It follows the
 // processors, since a machine's network usually does.

@@ -147,8 +147,8 @@ func (c *Client) Crowded(addr string) bool {
 func (c *Client) ReceivedData(addr string) (bytes uint64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, lane := range []Lane{Bulk, Background, Wide, Wide + 1, Wide + 2, Wide + 3} {
-		if conn := c.conns[endpoint{addr, lane}]; conn != nil {
+	for lane := range Stream + StreamLanes {
+		if conn := c.conns[endpoint{addr, lane}]; conn != nil && (lane == Bulk || lane == Background || lane >= Stream) {
 			bytes += conn.received.Load()
 		}
 	}

@@ -17,14 +17,16 @@ type writeLanes struct {
 }
 
 // laneLoads has the bytes of the unanswered writes in each lane.
-type laneLoads wire.LaneLoads
+type laneLoads [wire.Wide + wire.WideLanes]int
 
 // choose returns the lane for a write.
 func (l *laneLoads) choose(bytes int) wire.Lane {
-	if l[wire.Bulk] >= laneFullAt && bytes <= largestResent {
+	if l[wire.Bulk] < laneFullAt {
+		return wire.Bulk
+	} else if bytes <= largestResent {
 		return wire.Control
 	}
-	return (*wire.LaneLoads)(l).Lightest(laneFullAt)
+	return wire.Wide + wire.Lane(wire.Lightest(l[wire.Wide:], laneFullAt))
 }
 
 // enter returns the lane for a write to a node. leave must follow.

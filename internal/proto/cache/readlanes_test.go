@@ -12,11 +12,11 @@ func TestLongReadsTakeMoreLanesOnlyUnderLoadAndWhileTheirNodeIsFast(t *testing.T
 	var l readLanes
 	now := time.Now()
 	// lanes has bursts of reads each take so long, and counts the lanes of the last.
-	lanes := func(reads int, each time.Duration) int {
+	lanes := func(reads int, each, rest time.Duration) int {
 		var used map[wire.Lane]int
-		for range 2 {
+		for range 8 {
 			used = map[wire.Lane]int{}
-			now = now.Add(time.Minute)
+			now = now.Add(rest)
 			for range reads {
 				used[l.enter(size, now)]++
 			}
@@ -29,7 +29,9 @@ func TestLongReadsTakeMoreLanesOnlyUnderLoadAndWhileTheirNodeIsFast(t *testing.T
 		}
 		return len(used)
 	}
-	if fast, few, slow := lanes(20, time.Millisecond), lanes(2, time.Millisecond), lanes(20, 20*time.Millisecond); fast != 1+wire.WideLanes || few != 1 || slow != 1 {
-		t.Errorf("many fast reads took %d lanes, two took %d, and many slow ones %d", fast, few, slow)
+	const quick = time.Millisecond
+	fast, few, slow, seldom := lanes(20, quick, quick), lanes(2, quick, quick), lanes(20, 20*quick, quick), lanes(20, quick, time.Minute)
+	if fast != 1+wire.StreamLanes || few != 1 || slow != 1 || seldom != 1 {
+		t.Errorf("many fast reads took %d lanes, two took %d, many slow ones %d, and a burst now and then %d", fast, few, slow, seldom)
 	}
 }
