@@ -131,6 +131,8 @@ type Client struct {
 	removals  removals
 	drafts    drafts
 	sequences sequences
+	scout     scout
+	distance  distance
 	spaces    spaces
 	slowings  slowings
 	finality  finality
@@ -207,6 +209,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.data.windows.limit, c.data.windows.left = cmp.Or(opts.CacheBytes, defaultCacheBytes), (*window).leaveCache
 	c.data.disk = diskcache.Open(opts.DiskCache, c.log)
 	c.meta.setLimit(max(c.data.windows.limit/4, minMetadataBytes))
+	c.scout.init(c, opts.Observer != nil)
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt, c.losses.keep = opts.WriteObserver, opts.Trace, opts.Debt, opts.Loss
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}

@@ -162,7 +162,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		if old != nil && old.value.holds(name, s.from) {
 			w = old.value
 		}
-		grain := w.grain()
+		grain := max(w.grain(), c.distance.grain())
 		from, to := s.from/grain*grain, min((s.to+grain-1)/grain*grain, int(ref.Length))
 		if inode.Size <= smallFile {
 			from, to = 0, int(ref.Length)

@@ -130,6 +130,11 @@ func (l *listing) page(after fsop.Cookie) Page {
 // List returns entries with a cookie above after, which is zero at first. With inodes, a page that has to be fetched
 // brings its files' inodes into the cache. Without, the client fetches them once it sees the names being looked up.
 func (c *Client) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes bool) (Page, error) {
+	if l, _ := c.cachedListing(dir); l != nil {
+		c.scout.used(dir)
+	} else if after == 0 {
+		c.scout.missed(ctx, dir)
+	}
 	if inodes || c.removals.inTree(c.clock.Now()) { // A kernel looks each name up before it removes it.
 		return c.list(ctx, dir, after, allInodes)
 	} else if access, _ := c.CachedAccess(dir); access.IsImmutable() {

@@ -22,6 +22,12 @@ type Found struct {
 
 // Lookup returns what a name stands for. An absent name is no error. It does not know "." and "..".
 func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found, error) {
+	found, err := c.lookup(ctx, dir, name)
+	c.scout.approach(ctx, dir, found.Entry)
+	return found, err
+}
+
+func (c *Client) lookup(ctx context.Context, dir ident.Ino, name string) (Found, error) {
 	if len(name) > fsop.MaxName {
 		return Found{}, syscall.ENAMETOOLONG
 	}
@@ -29,6 +35,11 @@ func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found,
 	cached := func() (Found, bool) { return c.cachedName(ctx, key, name) }
 	if found, hit := cached(); hit {
 		return found, nil
+	}
+	if c.scout.missed(ctx, dir) {
+		if found, hit := cached(); hit {
+			return found, nil
+		}
 	}
 	if c.listImmutable(ctx, dir) || c.listAhead(ctx, dir) {
 		if found, hit := cached(); hit {
@@ -45,6 +56,7 @@ func (c *Client) cachedName(ctx context.Context, key fsop.Key, wanted string) (F
 		if l.use.unentered.Load() && l.use.unentered.Swap(false) {
 			c.listBelow(l)
 		}
+		c.scout.used(key.Ino)
 		c.statAhead(ctx, key.Ino, l, found.Entry)
 	}
 	return found, found.Lease.Key != fsop.Key{}

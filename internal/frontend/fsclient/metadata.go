@@ -17,6 +17,7 @@ type metadata struct {
 	access   table[access]
 	names    table[name]
 	listings table[listing]
+	spares   table[struct{}]
 	// These belong to one version of an inode, so that inode's lease covers them.
 	chunkPages table[chunkPage]
 	xattrs     table[xattrs]
@@ -31,6 +32,7 @@ type metadata struct {
 func (m *metadata) setLimit(bytes int64) {
 	part := bytes / 32
 	m.past.limit = 4 * part // It comes on top, since most clients never read a snapshot.
+	m.spares.limit = part   // So does this, since few are far.
 	m.inodes.limit, m.contents.limit, m.names.limit, m.listings.limit = 10*part, part, 7*part, 9*part
 	m.access.limit, m.chunkPages.limit, m.xattrs.limit, m.probes.limit, m.coldOpens.limit = 2*part, part, part, part/4*3, part/4
 }
@@ -46,6 +48,10 @@ func (m *metadata) drop(keys []fsop.Key) {
 			m.access.remove(uint64(key.Ino))
 		case fsop.KindName:
 			m.names.remove(nameID(key))
+		case fsop.KindSize:
+			if RuleRevokeSpares.Kept() {
+				m.spares.remove(uint64(key.Ino))
+			}
 		case fsop.KindListing:
 			m.listings.remove(uint64(key.Ino))
 		}

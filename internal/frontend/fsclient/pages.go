@@ -12,6 +12,10 @@ import (
 // LeasePages asks the owner for a lease under a regular file's DataKey, however often the file changes. It recalls
 // another client's write lease. The lease may still be none, or be revoked by the time that it arrives.
 func (c *Client) LeasePages(ctx context.Context, file ident.Ino) (Lease, error) {
+	held := c.sparePages(file)
+	if c.scout.mapped(file, held == Lease{}); held != (Lease{}) {
+		return held, nil
+	}
 	_, held, err := c.insist(ctx, fsop.LeasePages, fsop.DataKey(file))
 	return held, err
 }
@@ -24,6 +28,9 @@ func (c *Client) LeaseSize(ctx context.Context, file ident.Ino) (fsop.Attr, Leas
 
 // LeaseOwners is LeaseSize for a directory.
 func (c *Client) LeaseOwners(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, error) {
+	if attr, held := c.spareOwners(dir); held != (Lease{}) {
+		return attr, held, nil
+	}
 	return c.insist(ctx, fsop.LeaseOwners, fsop.SizeKey(dir))
 }
 

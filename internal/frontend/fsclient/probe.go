@@ -96,13 +96,28 @@ func (c *Client) listAhead(ctx context.Context, dir ident.Ino) bool {
 // statAhead is told of each entry that a listing answered with. A Stat usually follows, so once enough of them would
 // miss, it fetches all of the listing's inodes.
 func (c *Client) statAhead(ctx context.Context, dir ident.Ino, l *listing, found fsop.Entry) {
-	if found.Ino == 0 || found.Type == syscall.S_IFDIR || found.Ino.Shard() != dir.Shard() || len(l.entries) > maxAhead {
+	if found.Ino == 0 || found.Type == syscall.S_IFDIR || len(l.entries) > maxAhead {
 		return
 	}
 	if packed, _ := c.cachedInode(found.Ino); packed != nil {
 		return
 	}
-	if l.use.visits.Add(1) != int64(max(firstMisses, len(l.entries)/inodesPerVisit)) {
+	far := c.distance.roundTrip() > 0
+	if found.Ino.Shard() != dir.Shard() {
+		if far {
+			c.scout.missedInode(dir)
+		}
+		return
+	}
+	due := max(firstMisses, len(l.entries)/inodesPerVisit)
+	if far {
+		due = 1
+	}
+	visits := l.use.visits.Add(1)
+	if visits == 1 {
+		defer c.scout.missedInode(dir)
+	}
+	if visits != int64(due) {
 		return
 	}
 	for after := fsop.Cookie(0); l.covers(after + 1); {

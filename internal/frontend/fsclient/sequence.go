@@ -105,6 +105,7 @@ func (s *sequence) advance(f *File, number int64, size uint64) (ahead []int64) {
 // OpenedAs gives the name by which a file of some size has been opened for reading. If numbered files are being read one
 // after another, the nodes fetch those that come next. It does not wait, and takes no lease.
 func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
+	f.client.scout.opened(dir, name, f.ino)
 	if size <= smallFile {
 		f.client.fetchNeighbours(dir, f.ino)
 	}

@@ -121,6 +121,13 @@ func (t *table[V]) remove(id uint64) {
 	t.unlink(t.get(id))
 }
 
+func (t *table[V]) clear() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.buckets.Store(nil)
+	t.bytes, t.count, t.hand = 0, 0, 0
+}
+
 func (t *table[V]) unlink(e *entry[V]) {
 	if e == nil {
 		return

@@ -1,0 +1,57 @@
+package fsclient
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+)
+
+const (
+	// leastFar is the round trip from which a client counts as far from the cluster.
+	leastFar = 10 * time.Millisecond
+	// A client counts as near until it has timed firstTimings, since its first calls also connect.
+	firstTimings = 4
+	// The quickest answer is forgotten after both of these have passed twice, since a laptop may move.
+	timingPeriod, timingsInPeriod = 10 * time.Minute, 256
+)
+
+// distance knows how far the cluster is. It goes by the quickest answer, so that a busy cluster is not taken for a far one,
+// and then asked for even more.
+type distance struct {
+	far atomic.Int64 // the round trip, or zero for a near client
+
+	mu             sync.Mutex
+	least, earlier time.Duration // of this period, and of the one before or zero
+	timings        int
+	began          clock.Instant
+}
+
+// roundTrip is zero unless the client is far.
+func (d *distance) roundTrip() time.Duration { return time.Duration(d.far.Load()) }
+
+func (d *distance) note(asked, answered clock.Instant) {
+	took := max(answered.Sub(asked), 1)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.timings == 0 || d.timings >= timingsInPeriod && answered.Sub(d.began) >= timingPeriod {
+		d.least, d.earlier, d.timings, d.began = took, d.least, 0, answered
+	}
+	d.least, d.timings = min(d.least, took), d.timings+1
+	least := min(d.least, cmp.Or(d.earlier, d.least))
+	if least < leastFar || d.earlier == 0 && d.timings < firstTimings {
+		least = 0
+	}
+	d.far.Store(int64(least))
+}
+
+// grain is the least that a miss fetches: what 100 MB a second bring in about an eighth of the round trip.
+func (d *distance) grain() int {
+	grain := fineGrain
+	for grain < windowSize && time.Duration(grain)*80*time.Nanosecond < d.roundTrip() {
+		grain *= 2
+	}
+	return grain
+}
