@@ -91,6 +91,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [How much a tile fetches](tile-reads.md). Why did nodes send nearly twice what programs read?
 - [Following a reader from frame to frame](sequences.md). How does read-ahead go past the end of a file?
 - [Fetching a tree ahead](fetching-ahead.md). Why did a first import take 86 s from an office?
+- [The site cache](site-cache.md). How does an office pull each frame once, with no new promise to keep?
 - [Reading over a full link](full-links.md). Why did read-ahead make single reads take 10 s?
 - [Prefetching folders and small files](prefetching.md). Why did a cold start of Python take 27 s?
 - [Five small fixes to reads](reading-fixes.md). What slowed starts beside a changing folder, fresh frames, and cold files out of order?

@@ -61,9 +61,10 @@ func addUpFlags(flags *pflag.FlagSet, o *devcluster.Options) {
 	flags.IntVar(&o.Hardware.FarNodes, "far-nodes", o.Hardware.FarNodes, "how many nodes are three times --zone-round-trip from everybody")
 	flags.Var((*size)(&o.Hardware.LinkSpeed), "link-speed", "what each node and mount can send, and receive, in a second (default: no limit)")
 	flags.Var((*size)(&o.Hardware.DiskSpeed), "disk-speed", "what each journal can write in a second (default: no limit)")
-	flags.IntVar(&o.Office.Mounts, "office", o.Office.Mounts, "how many further mounts are in an office, behind one long link")
+	flags.IntVar(&o.Office.Mounts, "office", o.Office.Mounts, "how many further mounts are in an office, behind one long link and one site cache")
 	flags.DurationVar(&o.Office.RoundTrip, "office-round-trip", o.Office.RoundTrip, "delay added between the office and the nodes")
 	flags.Var((*size)(&o.Office.LinkSpeed), "office-link-speed", "what the whole office can send, and receive, in a second; 0 is no limit")
+	flags.Var((*size)(&o.Office.CacheDisk), "office-cache-disk", "the disk of the office's site cache")
 	flags.BoolVar(&o.WritableMappings, writableMappingsFlag, o.WritableMappings, "give this flag of shoal mount to each mount that starts")
 	flags.BoolVar(&o.ACLs, "acl", o.ACLs, aclUsage)
 	addStoreFlags(flags, o.Store)
@@ -207,8 +208,8 @@ func faultCommand() *cobra.Command {
 		Short: "Break part of a local cluster, or mend it",
 		Long: `Break part of a local cluster, or mend it. Nothing is restarted unless asked.
 
-TARGET is a node (n3), a zone (zone-b), all nodes (nodes), the spot nodes (spot), a mount (mount-1 or office-0)
-or the object store (bucket).
+TARGET is a node (n3), a zone (zone-b), all nodes (nodes), the spot nodes (spot), a mount (mount-1 or office-0),
+the office's cache (site-cache) or the object store (bucket).
 
   kill      SIGKILL, losing unsynced writes as a power cut would
   start     start again on whatever its folders now hold, without the faults of its last run

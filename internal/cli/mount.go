@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/frontend/sitecache"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
 
@@ -51,6 +52,9 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 			if err := checkDiskCache(o.Client.DiskCache, args[0], background, keepTrying); err != nil {
 				return err
 			}
+			if err := sitecache.CheckAddrs(o.Client.Via); err != nil {
+				return err
+			}
 			if keepTrying {
 				o.Client.GoOnAfter, _ = cmd.Flags().GetDuration(timeoutFlag) // The flag exists.
 			}
@@ -83,6 +87,7 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	flags.StringVar((*string)(&o.Client.Zone), "zone", "", "this machine's `zone`, to read from nearby nodes")
 	flags.Var((*size)(&o.Client.CacheBytes), "cache-memory", "the most file data to cache in memory")
 	addDiskCacheFlags(flags, &o.Client.DiskCache)
+	flags.StringSliceVar(&o.Client.Via, "via", nil, "read file data through the site caches at `host:port`, with commas")
 	// --writable-mappings lets programs store through shared mappings. It is off because the kernel can then lose bytes with no
 	// error. Turn it on for programs that cannot do without, such as LMDB, or SQLite with a WAL. See journal/mappings.md.
 	flags.BoolVar(&o.Mappings.Writable, writableMappingsFlag, false, "allow writable shared mappings, which can lose bytes with no error; needs Linux 6.6; "+devcluster.WritableMappingsVariable+"=1 does the same")

@@ -57,7 +57,7 @@ func rootCommand() *cobra.Command {
   shoal status --dir /tmp/demo
   shoal dev down --dir /tmp/demo`,
 		formatCommand(), nodeCommand(), mountCommand(), remountCommand(), statusCommand(), flushCommand(), fsckCommand(),
-		warmCommand(), backupCommand(), immutableCommand(), restoreCommand(), salvageCommand(), importCommand(), exportCommand(),
+		warmCommand(), cacheCommand(), backupCommand(), immutableCommand(), restoreCommand(), salvageCommand(), importCommand(), exportCommand(),
 		stopCommand(), startCommand(), upgradeCommand(), topCommand(), slowCommand(), evictCommand(), autoscaleCommand(),
 		snapshotCommand(), cloneCommand(), rmCommand(), duCommand(), findCommand(), watchCommand(),
 		projectCommand(), aclCommand(), auditCommand(), credentialCommand(), csiCommand(), devCommand(), bench.Command(), check.Command(), versionCommand())

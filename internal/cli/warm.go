@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/sitecache"
 	"github.com/shoal-fs/shoal/internal/ops/warm"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 )
@@ -17,7 +18,7 @@ import (
 func warmCommand() *cobra.Command {
 	var target reach
 	var list string
-	var zones []string
+	var zones, via []string
 	cmd := &cobra.Command{
 		Use:   "warm [PATH...] [--list FILE]",
 		Short: "Load files and folders into the cluster's caches before a job",
@@ -26,7 +27,8 @@ func warmCommand() *cobra.Command {
 A path is either inside a mount on this machine, or starts at the file system's root. It may lead into /.snapshots/NAME.
 Symbolic links below it are not followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.
 
-Each file is cached once, and any zone can read it from there. With --zone, each of those zones gets its own copy.`,
+Each file is cached once, and any zone can read it from there. With --zone, each of those zones gets its own copy.
+With --via, the files go into an office's site caches. Name those just as its mounts do.`,
 		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args: func(cmd *cobra.Command, paths []string) error {
 			if list != "" {
@@ -35,6 +37,9 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 			return takes("PATH...")(cmd, paths)
 		},
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			if err := sitecache.CheckAddrs(via); err != nil {
+				return err
+			}
 			listed, err := readList(cmd, list)
 			if err != nil {
 				return err
@@ -51,6 +56,8 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 			}
 			options.Router = route.NewRouter(route.Options{Client: options.Client, Seeds: target.addrs, Random: ident.NewRandom()})
 			defer options.Router.Close()
+			options.Via = sitecache.NewClient(via, wire.ClientOptions{Network: wire.TCP{}, Credential: credential}, options.Router, nil)
+			defer options.Via.Close()
 
 			var done warm.Progress
 			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) (err error) {
@@ -79,5 +86,7 @@ Each file is cached once, and any zone can read it from there. With --zone, each
 	target.addNodeFlags(cmd, "any")
 	cmd.Flags().StringVar(&list, "list", "", "a `file` of further paths, one a line, or - for standard input")
 	cmd.Flags().StringSliceVar(&zones, "zone", nil, "the `zones` that each get a copy, such as a,b,c")
+	cmd.Flags().StringSliceVar(&via, "via", nil, "load the site caches at `host:port`, with commas")
+	cmd.MarkFlagsMutuallyExclusive("zone", "via")
 	return addTimeout(cmd, 0)
 }

@@ -42,6 +42,8 @@ type ClientOptions struct {
 	Life *Life
 	// Handshakes, if set, is shared with the other clients of the process.
 	Handshakes *Handshakes
+	// OfSiteCaches is for a client that calls site caches, and no nodes.
+	OfSiteCaches bool
 }
 
 // Client keeps connections to any number of nodes, one for each lane in use.
@@ -61,6 +63,8 @@ type Client struct {
 	life       *Life // may be nil
 	onNotice   func(message []byte)
 	handshakes *Handshakes // may be nil
+
+	ofSiteCaches bool
 
 	ctx        context.Context // ended by Close, under mu
 	cancel     context.CancelCauseFunc
@@ -113,6 +117,7 @@ func NewClient(options ClientOptions) *Client {
 		workers:    workers{jobs: make(chan job)},
 		detours:    make(map[string]string),
 	}
+	c.ofSiteCaches = options.OfSiteCaches
 	c.tls.ServerName, c.tls.ClientSessionCache = serverNameFor(c.identity.Role, c.name), tls.NewLRUClientSessionCache(sessionsKept)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c

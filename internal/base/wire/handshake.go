@@ -119,8 +119,8 @@ func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, 
 	if err != nil {
 		return foreignPeerError{Errorf(Denied, "%v", err)}
 	}
-	if server.Role != creds.Node {
-		return foreignPeerError{Errorf(Denied, "it has the credential of a %v, not of a node", server.Role)}
+	if err := c.checkServer(server); err != nil {
+		return err
 	}
 	if err := c.trust(l, server); err != nil {
 		return err

@@ -28,6 +28,8 @@ var trust = []struct{ role, methods, rule string }{
 	{"ReadOnly", "lease-run check-not-run check-not-written", "That the sender runs the file, which keeps writers from opening it as a reader's program does on a local disk."},
 	{"Client", "begin-writing lease-writing await-followers", "That the sender has the file open for writing, which keeps others from starting it, or has moved the folder."},
 	{"ReadOnly", "cache-read cache-load", "The same. The node asks the owner where the chunk is, and what the reader says of its spread affects only placement."},
+	{"ReadOnly", "site-read site-load", "As for cache-read. A wrong length fails only the sender's own call."},
+	{"ReadOnly", "may-serve", "Nothing. It tells whether a client is shut out, and whether an inode that the sender may see is in a project."},
 	{"ReadOnly", "cache-recheck", "Nothing: the node drops its copy only if that fails its own check."},
 	{"ReadOnly", "lease-poll lease-confirm lease-renew lease-leave lease-rest", "That the sender has dropped what it says. A lie costs only its own reads and open files."},
 	{"ReadOnly", "lease-relay", "The heartbeats are the sender's own, and go only to nodes."},

@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
+	"github.com/shoal-fs/shoal/internal/frontend/sitecache"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -50,7 +51,9 @@ type Options struct {
 	Random     *rand.Rand // safe for concurrent use
 	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
 	DiskCache  diskcache.Options
-	Observer   Observer
+	// Via has the addresses of site caches, through which file data is read.
+	Via      []string
+	Observer Observer
 	// LetGo is needed with an Observer, which is not told of the keys that this client's own changes outdate. It is called
 	// before each change, when Until is already zero on those. It reports whether the second cache holds nothing under
 	// them that the change makes wrong; otherwise they are revoked as usual. Their later revocations still come.
@@ -103,6 +106,7 @@ type Client struct {
 	wire   *wire.Client
 	router *route.Router
 	chunks *cache.Reader
+	via    *sitecache.Client // or nil
 	holder *lease.Holder
 	letGo  func(keys []fsop.Key) bool
 	// inDoubtUntil is, for each shard, when no change of a predecessor can still be logged.
@@ -163,7 +167,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	case opts.CacheBytes < 0:
 		return nil, fmt.Errorf("the cache size is negative: %d", opts.CacheBytes)
 	}
-	if err := opts.DiskCache.Validate(); err != nil {
+	if err := errors.Join(opts.DiskCache.Validate(), sitecache.CheckAddrs(opts.Via)); err != nil {
 		return nil, err
 	}
 	random := cmp.Or(opts.Random, ident.NewRandom())
@@ -199,6 +203,9 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.slowings.host, c.slowings.buckets = host, map[config.Slowing]tokenBuckets{}
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Proven: opts.Predecessor != nil, Random: random, Log: c.log})
 	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
+	c.via = sitecache.NewClient(opts.Via, wire.ClientOptions{
+		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Name: c.wire.NameAtNodes(),
+	}, c.router, c.log)
 	c.namedAt.Store(int64(c.clock.Now()))
 	c.holder = lease.NewHolder(lease.HolderOptions{
 		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.meta.drop, Observer: opts.Observer, Behind: c.behind,
@@ -266,6 +273,7 @@ func (c *Client) Close() {
 		c.router.Close()
 		c.holder.Close()
 		c.wire.Close()
+		c.via.Close()
 		c.running.Wait()
 		c.data.disk.Close()
 		close(c.closed)
@@ -321,6 +329,9 @@ type Stats struct {
 
 // DiskCacheStats returns zeros if there is no such cache.
 func (c *Client) DiskCacheStats() diskcache.Stats { return c.data.disk.Stats() }
+
+// SiteCacheStats returns zeros if there is no such cache.
+func (c *Client) SiteCacheStats() sitecache.ClientStats { return c.via.Stats() }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {

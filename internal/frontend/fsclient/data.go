@@ -162,7 +162,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		if old != nil && old.value.holds(name, s.from) {
 			w = old.value
 		}
-		grain := max(w.grain(), c.distance.grain())
+		grain := max(w.grain(), c.leastGrain())
 		from, to := s.from/grain*grain, min((s.to+grain-1)/grain*grain, int(ref.Length))
 		if inode.Size <= smallFile {
 			from, to = 0, int(ref.Length)
@@ -182,14 +182,14 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 	for _, e := range added {
 		c.data.inflow.begin(e.to - e.from)
 		fresh := ref.Fresh && (why != forTile || e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
-		c.spawn(func() { c.fetch(name, e, fresh) })
+		c.spawn(func() { c.fetch(name, ref, e, fresh) })
 	}
 	s.missed = len(added) > 0
 	return s, nil
 }
 
-// fetch fills an extent from the disk cache, and what that lacks from the nodes.
-func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
+// fetch fills an extent from the disk cache, and what that lacks from a site cache or the nodes.
+func (c *Client) fetch(name chunk.Name, ref fsop.ChunkRef, e *extent, fresh bool) {
 	data, lacking := c.data.disk.Read(name, diskcache.Range{From: e.from, To: e.to})
 	if e.fromDisk.Store(lacking.Len() == 0); lacking.Len() > 0 {
 		rest := &extent{from: lacking.From, to: lacking.To}
@@ -197,7 +197,9 @@ func (c *Client) fetch(name chunk.Name, e *extent, fresh bool) {
 		if e.isCounted() && c.data.disk == nil {
 			lent = &e.buffer
 		}
-		c.fetchFromNodes(name, rest, fresh, lent)
+		if rest.data = c.via.Read(c.life, name, ref, rest.from, rest.to, lent); rest.data == nil {
+			c.fetchFromNodes(name, rest, fresh, lent)
+		}
 		switch e.err = rest.err; {
 		case e.err != nil:
 			c.log.Debug("a read from the nodes' caches failed", "error", e.err)

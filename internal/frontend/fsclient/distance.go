@@ -47,10 +47,10 @@ func (d *distance) note(asked, answered clock.Instant) {
 	d.far.Store(int64(least))
 }
 
-// grain is the least that a miss fetches: what 100 MB a second bring in about an eighth of the round trip.
-func (d *distance) grain() int {
+// leastGrain is what 100 MB a second bring in about an eighth of the round trip. A site cache is near, and reads ahead by itself.
+func (c *Client) leastGrain() int {
 	grain := fineGrain
-	for grain < windowSize && time.Duration(grain)*80*time.Nanosecond < d.roundTrip() {
+	for grain < windowSize && time.Duration(grain)*80*time.Nanosecond < c.distance.roundTrip() && !c.via.Works() {
 		grain *= 2
 	}
 	return grain

@@ -198,8 +198,15 @@ func (c *Client) loadChunk(ctx context.Context, inode *fsop.Inode, index uint64)
 		c.spawn(func() {
 			ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 			defer cancel()
-			_ = c.chunks.Load(ctx, name, 0)
+			c.expect(ctx, name, ref, 0)
 		})
+	}
+}
+
+// expect has a site cache fetch a chunk, or else the nodes. Its reader meets any error again.
+func (c *Client) expect(ctx context.Context, name chunk.Name, ref fsop.ChunkRef, readIn time.Duration) {
+	if !c.via.Expect(ctx, name, ref) {
+		_ = c.chunks.Load(ctx, name, readIn)
 	}
 }
 

@@ -162,7 +162,7 @@ func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64, readIn time
 	for _, ref := range inode.Chunks {
 		if ref.Index*chunk.Size < bytes {
 			loading.Go(func() {
-				_ = c.chunks.Load(ctx, c.nameOf(ino, ref), readIn)
+				c.expect(ctx, c.nameOf(ino, ref), ref, readIn)
 			})
 		}
 	}

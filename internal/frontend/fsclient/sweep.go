@@ -276,7 +276,7 @@ func (s *scout) fetchContents(file *fsop.Inode) {
 	s.fly(int64(file.Size), func(ctx context.Context) func() {
 		var coming []*extent
 		for from := uint64(0); from < file.Size; from += windowSize {
-			wanted, _ := s.client.want(ctx, file, from, min(from+windowSize, file.Size), forAhead)
+			wanted, _ := s.client.want(ctx, file, from, min(from+windowSize, file.Size), forAhead, nil)
 			coming = append(coming, wanted.extents...)
 		}
 		for _, e := range coming {

@@ -36,7 +36,7 @@ const (
 // SpotNodes is the target that stands for all spot nodes.
 const SpotNodes = "spot"
 
-// Fault applies the action to the target: n3, zone-b, nodes, spot, mount-1, office-0 or bucket.
+// Fault applies the action to the target: n3, zone-b, nodes, spot, mount-1, office-0, site-cache or bucket.
 func (c *Cluster) Fault(ctx context.Context, action Action, target string) error {
 	if c.Program != "" && (action == Start || action == Restart) {
 		if err := c.whileUp(ctx, func(*state) error { return c.installProgram(c.Program) }); err != nil {
@@ -99,6 +99,9 @@ func (c *Cluster) resolve(s *state, target string) ([]process, error) {
 	nodes := firstOf(s.Options.Nodes, c.node)
 	nodes = append(nodes, slices.DeleteFunc(c.nodes(), func(p process) bool { return p.number < s.Options.Nodes })...)
 	all := slices.Concat(nodes, c.wantedMounts(s.Options), []process{c.store()})
+	if s.Options.Office.Mounts > 0 {
+		all = append(all, c.siteCache())
+	}
 	chosen := slices.DeleteFunc(all, func(p process) bool {
 		if target == SpotNodes {
 			return !s.isSpot(p)
@@ -111,7 +114,7 @@ func (c *Cluster) resolve(s *state, target string) ([]process, error) {
 			targets = append(targets, fmt.Sprint("mount-0 to ", c.mount(s.Options.Mounts-1)))
 		}
 		if s.Options.Office.Mounts > 0 {
-			targets = append(targets, fmt.Sprint("office-0 to ", c.officeMount(s.Options.Office.Mounts-1)))
+			targets = append(targets, fmt.Sprint("office-0 to ", c.officeMount(s.Options.Office.Mounts-1)), string(siteCacheKind))
 		}
 		return nil, fmt.Errorf("the cluster has no %q: name %s or bucket", target, strings.Join(targets, ", "))
 	}

@@ -116,11 +116,15 @@ func (p process) prepare(s *state) ([]string, error) {
 		args := []string{"mount", p.mountPoint(), "--dir", c.dir, "--cache-memory", size(o.CacheMemory), "--timeout", "0"}
 		if p.kind == mountKind {
 			args = append(args, "--zone", string(p.zone()))
+		} else if hub, err := c.siteCache().look(); err == nil && hub.addr != "" {
+			args = append(args, "--via", hub.addr)
 		}
 		if o.MountCacheDisk > 0 {
 			args = append(args, "--cache", c.path("caches", p.String()), "--cache-disk", size(o.MountCacheDisk))
 		}
 		return args, os.MkdirAll(p.mountPoint(), 0o755)
+	case siteCacheKind:
+		return []string{"cache", "serve", "--dir", c.dir, "--cache", c.path("caches", p.String()), "--cache-disk", size(o.Office.CacheDisk)}, nil
 	}
 	return []string{"dev", "serve-bucket", "--dir", c.dir}, nil
 }

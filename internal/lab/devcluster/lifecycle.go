@@ -59,6 +59,9 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		err = c.converge(ctx, options.Nodes)
 	}
 	if err == nil {
+		err = c.arrangeSiteCache(ctx, options.Office.Mounts > 0)
+	}
+	if err == nil {
 		err = c.arrangeMounts(ctx, c.wantedMounts(options))
 	}
 	if err != nil {

@@ -82,7 +82,7 @@ func Defaults() Options {
 	return Options{
 		Nodes: 6, Mounts: 2, Store: new(fakes3.DefaultSettings()),
 		JournalSize: 2 << 30, CacheMemory: 256 << 20, CacheDisk: 256 << 20, Hardware: &Hardware{},
-		Office: &Office{RoundTrip: 70 * time.Millisecond, LinkSpeed: 100e6},
+		Office: &Office{RoundTrip: 70 * time.Millisecond, LinkSpeed: 100e6, CacheDisk: 4 << 30},
 	}
 }
 

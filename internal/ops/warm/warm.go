@@ -16,6 +16,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/sitecache"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -37,6 +38,8 @@ type Options struct {
 	Router *route.Router
 	// Zones each get a copy. With none, each chunk is cached in one zone, from which the others can read it.
 	Zones []ident.Zone
+	// Via, if set, is loaded in place of the zones.
+	Via *sitecache.Client
 	// Progress, if set, is called as the work advances, one call at a time.
 	Progress func(Progress)
 }
@@ -72,7 +75,9 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 		walkers:  make(chan struct{}, entriesAtOnce),
 		fetching: semaphore.NewWeighted(bytesPerNode * int64(max(1, len(options.Router.Table().Nodes)))),
 	}
-	if len(options.Zones) == 0 {
+	if options.Via != nil {
+		w.fetching = semaphore.NewWeighted(bytesPerNode)
+	} else if len(options.Zones) == 0 {
 		options.Zones = []ident.Zone{""}
 	}
 	for _, zone := range options.Zones {
@@ -257,8 +262,12 @@ func (w *warmer) fetch(ctx context.Context, name string, ino ident.Ino, ref fsop
 	w.group.Go(func() error {
 		defer w.fetching.Release(weight)
 		var err error
+		wanted := chunk.Name{Cache: w.Router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}
+		if w.Via != nil && ref.Length > 0 {
+			err = w.Via.Load(ctx, wanted, ref)
+		}
 		for i := 0; i < len(w.readers) && err == nil; i++ {
-			_, err = w.readers[i].Read(ctx, chunk.Name{Cache: w.Router.Table().CacheID, Ino: ino, Index: ref.Index, Version: ref.Version}, 0, 1)
+			_, err = w.readers[i].Read(ctx, wanted, 0, 1)
 		}
 		if err == nil {
 			w.update(func(p *Progress) { p.LoadedBytes += int64(ref.Length) })

@@ -340,6 +340,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	n.onClose(p.journal.Close)
 	p.router = route.NewRouter(route.Options{Client: peers, Random: o.Random, Log: o.Log})
 	p.router.Serve(p.server)
+	cache.AnswerSiteCaches(p.server)
 	p.router.PreconnectAsNode()
 	p.server.AllowTunnels(o.Network, p.router.Has)
 	n.onClose(p.router.Close)

@@ -1,0 +1,217 @@
+package sitecache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/cache"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/route"
+)
+
+// RuleCheckSiteReplies keeps a cache's bad memory, or its answer to another question, from reaching a program.
+var RuleCheckSiteReplies = rule.Declare("bytes from a site cache are used only if they match their checksum")
+
+// retryEvery spaces the tries of a cache that has failed. No program waits for those.
+const retryEvery = time.Second
+
+var errWrongBytes = errors.New("it sent bytes that fail their checksum")
+
+// Client is the way into an office's site caches, which share the chunks by rendezvous hashing. A nil Client has none.
+type Client struct {
+	wire     *wire.Client
+	router   *route.Router
+	watchdog cache.SiteWatchdog
+	clock    clock.Clock
+	log      *slog.Logger
+	sites    []*site
+
+	epoch            atomic.Uint64 // of the table whose revocations wire has
+	hitBytes, misses atomic.Uint64
+	retrying         sync.WaitGroup
+	closeMu          sync.Mutex // orders retries and Close
+	closed           bool
+}
+
+type site struct {
+	addr    string
+	hash    uint64
+	failing atomic.Bool
+	triedAt atomic.Int64 // a clock.Instant, while it is failing
+}
+
+// CheckAddrs refuses addresses that could never be a site cache's.
+func CheckAddrs(addrs []string) error {
+	for _, addr := range addrs {
+		_, port, _ := net.SplitHostPort(addr) // which leaves the port empty if it fails
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return fmt.Errorf("%q is not the address of a site cache: write host:port, such as cache1:7460", addr)
+		}
+	}
+	return nil
+}
+
+// NewClient returns nil if there are no addresses. Of o it needs Network and Credential, and the Name under which the nodes
+// know the client. It makes connections of its own, so that no cache learns the secret with which the client speaks to the nodes.
+func NewClient(addrs []string, o wire.ClientOptions, router *route.Router, log *slog.Logger) *Client {
+	if len(addrs) == 0 {
+		return nil
+	}
+	o.OfSiteCaches, o.Clock = true, cmp.Or[clock.Clock](o.Clock, clock.System{})
+	c := &Client{wire: wire.NewClient(o), router: router, clock: o.Clock, log: cmp.Or(log, slog.New(slog.DiscardHandler))}
+	c.watchdog = cache.NewSiteWatchdog(c.wire)
+	for _, addr := range addrs {
+		c.sites = append(c.sites, &site{addr: addr, hash: xxh3.HashString(addr)})
+	}
+	return c
+}
+
+// Close fails every call.
+func (c *Client) Close() {
+	if c == nil {
+		return
+	}
+	c.closeMu.Lock()
+	c.closed = true
+	c.closeMu.Unlock()
+	c.wire.Close()
+	c.retrying.Wait()
+}
+
+// Read returns a range of blocks of a chunk, verified, or nil if the nodes must be asked. lent is as in wire.Method.Borrow.
+func (c *Client) Read(ctx context.Context, name chunk.Name, ref fsop.ChunkRef, from, to int, lent *wire.Lent) []byte {
+	if c == nil {
+		return nil
+	}
+	req := &cache.SiteRequest{Name: name, Length: ref.Length, Fresh: ref.Fresh, From: uint32(from), To: uint32(to)}
+	chosen := c.best(name, false)
+	if first := c.best(name, true); first != chosen {
+		c.retry(first, req)
+	}
+	var data []byte
+	if chosen != nil {
+		data = c.readFrom(ctx, chosen, req, lent)
+	}
+	if c.hitBytes.Add(uint64(len(data))); data == nil {
+		c.misses.Add(1)
+	}
+	return data
+}
+
+// Expect has a cache fetch a chunk that will probably be read soon. It reports whether there is a working cache for that.
+func (c *Client) Expect(ctx context.Context, name chunk.Name, ref fsop.ChunkRef) bool {
+	if c == nil {
+		return false
+	}
+	chosen := c.best(name, false)
+	if chosen != nil {
+		_ = c.load(ctx, chosen, &cache.SiteRequest{Name: name, Length: ref.Length, Fresh: ref.Fresh, Guess: true}) // The read meets any error again.
+	}
+	return chosen != nil
+}
+
+// Load returns once the chunk is in the cache where mounts look first.
+func (c *Client) Load(ctx context.Context, name chunk.Name, ref fsop.ChunkRef) error {
+	return c.load(ctx, c.best(name, true), &cache.SiteRequest{Name: name, Length: ref.Length, Fresh: ref.Fresh})
+}
+
+func (c *Client) load(ctx context.Context, at *site, req *cache.SiteRequest) error {
+	c.noteRevoked()
+	if _, _, err := cache.SiteLoad.Call(ctx, c.wire, at.addr, req); err != nil {
+		return fmt.Errorf("the site cache at %s: %w", at.addr, err)
+	}
+	return nil
+}
+
+// Works reports whether any cache answered when it was last asked.
+func (c *Client) Works() bool { return c != nil && c.best(chunk.Name{}, false) != nil }
+
+// ClientStats counts since the start.
+type ClientStats struct {
+	HitBytes uint64 // that came through a cache
+	PassedBy uint64 // reads that went to the nodes instead
+	Failing  int    // caches, now
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() (stats ClientStats) {
+	if c == nil {
+		return stats
+	}
+	for _, s := range c.sites {
+		if s.failing.Load() {
+			stats.Failing++
+		}
+	}
+	stats.HitBytes, stats.PassedBy = c.hitBytes.Load(), c.misses.Load()
+	return stats
+}
+
+// best returns a chunk's cache, or nil.
+func (c *Client) best(name chunk.Name, evenIfFailing bool) (best *site) {
+	var highest uint64
+	for _, s := range c.sites {
+		if score := hashOf(s.hash, uint64(name.Ino), name.Index); score >= highest && (evenIfFailing || !s.failing.Load()) {
+			best, highest = s, score
+		}
+	}
+	return best
+}
+
+// retry repeats a read at a failing cache in the background, if that is due.
+func (c *Client) retry(at *site, req *cache.SiteRequest) {
+	now, tried := c.clock.Now(), at.triedAt.Load()
+	if now.Sub(clock.Instant(tried)) < retryEvery || !at.triedAt.CompareAndSwap(tried, int64(now)) {
+		return
+	}
+	c.closeMu.Lock()
+	defer c.closeMu.Unlock()
+	if !c.closed {
+		c.retrying.Go(func() { c.readFrom(context.Background(), at, req, nil) })
+	}
+}
+
+func (c *Client) noteRevoked() {
+	if table := c.router.Table(); c.epoch.Swap(uint64(table.Epoch)) != uint64(table.Epoch) {
+		c.wire.SetRevoked(table.Revoked)
+	}
+}
+
+func (c *Client) readFrom(ctx context.Context, at *site, req *cache.SiteRequest, lent *wire.Lent) (data []byte) {
+	c.noteRevoked()
+	err := c.watchdog.Call(ctx, at.addr, func(ctx context.Context) error {
+		reply, payload, err := cache.SiteRead.Borrow(ctx, c.wire, at.addr, req, lent)
+		if err != nil {
+			return err
+		} else if len(payload) != int(req.To-req.From) || sumOf(req, payload) != reply.Sum && RuleCheckSiteReplies.Kept() {
+			return errWrongBytes
+		}
+		data = payload
+		return nil
+	})
+	switch {
+	case err == nil:
+		if at.failing.Swap(false) {
+			c.log.Info("a site cache works again", "addr", at.addr)
+		}
+	case ctx.Err() != nil, wire.Is(err, wire.Stale), wire.Is(err, wire.Corrupt), wire.Is(err, wire.Posix): // These are about the chunk.
+	case !at.failing.Swap(true):
+		at.triedAt.Store(int64(c.clock.Now()))
+		c.log.Warn("a site cache has failed, so reads pass it by until it works again", "addr", at.addr, "cause", err)
+	}
+	return data
+}

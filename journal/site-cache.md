@@ -1,0 +1,32 @@
+# The site cache
+
+## The problem
+
+Two workstations of one office each pulled the same frames over the same long link. At 100 MB/s, that link carries eight 2K frames a second, for the whole office.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A spot node in the office | It is a member, with a node's credential and the bucket's keys, and workers would be sent to it. |
+| A proxy for names and leases too | It would have to relay revocations, and its death would stall the farm's writers. [Fetching ahead](fetching-ahead.md) removed most of the need. |
+| An `fsclient.Client` that serves its own windows | It would share the most code. But those windows trust a chunk's length, which here comes from a caller, and a wrong one breaks their alignment. It would also send heartbeats. |
+| The nodes' `cache-read` towards the mounts | That deals in blocks of 16 KiB with the packs' checksums, which `diskcache` does not keep. It also does not know a chunk's length, or that it is fresh. |
+| **A server of ranges, on `diskcache`, with the nodes' `cache.Reader` behind it** | Chosen. It shares the disk format, the reader and the watchdog. |
+
+Only the chosen one was built.
+
+## Decisions
+
+- **Pieces of 256 KiB** cross the link, each once, however many wait. A second miss in a chunk fetches the rest, since 4 MiB take 42 ms and another miss 70. A mount's guesses at the next frames go to the cache in place of the nodes.
+- **The last 64 MiB stay in memory.** `diskcache` writes in the background, so a piece would otherwise be missed, and fetched again, on its way to the disk.
+- **The cache knows no rule of access.** It asks a node with `may-serve`, which applies that node's own lists and its check of projects. A copy of the lists would have needed a proof of freshness all the same.
+  An answer counts for 3 s, and is renewed through a random node while it is in use. An answer about a project's file is not kept, since a file can leave its project and then be written.
+- **A mount uses connections of its own,** with a new secret. Its greeting to a node carries the secret that makes it that client, and a cache could have used that to give up the mount's locks.
+- **Any credential that reaches the mount's files may serve it.** To demand a client's would have put a credential that can write on the cache. The price is that the holder of a read-only one, who also takes over the cache's address, could send wrong bytes. A role for caches would close that, but 0.5.0 refuses a certificate with a unit that it does not know.
+- **No program waits to learn whether a failed cache is back.** A timed penalty would have cost a cut-off cache's mounts 3 s at each end of it. A copy of a read goes there in the background instead.
+- **What the office writes is not kept.** A writer does not learn its chunks' names, and the owner merges writes into them. Fetching them back after a close would double the traffic for files that nobody there reads.
+
+## Results
+
+With a warm site cache, a second workstation pulled 3 MB for the import of SciPy in place of 263, and under 1 MB for 612 MB of frames.
