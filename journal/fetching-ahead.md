@@ -20,6 +20,7 @@ A sweep spends credit, and one credit is one request, 32 inodes or 16 KiB. It ea
 | A program uses what the sweep has fetched. | twice its cost | twice its cost |
 
 A client is far if its *quickest* answer of the last 10 to 20 minutes took 10 ms. An average would take an overloaded cluster for a far one, and 4,000 workers would then add to the overload.
+It takes 12 answers to decide that. A client whose first call is slow pings the node until it has those, or one quick one.
 
 A far client also lists a folder in the round trip of its first `stat`, rounds a miss in a file out to 1 MiB, and fetches a shared library whole when it is opened.
 

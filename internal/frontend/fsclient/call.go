@@ -105,7 +105,7 @@ func callLeased[Req, Resp any](ctx context.Context, c *Client, method wire.Metho
 		ask, asked := c.holder.Ask(), c.clock.Now()
 		reply, _, err = method.Call(ctx, c.wire, addr, req)
 		if err == nil {
-			c.distance.note(asked, c.clock.Now())
+			c.timeAnswer(addr, asked)
 			grant := c.withoutInherited(shard, asked, grantOf(reply))
 			granted = c.holder.Accept(ask, shard, addr, grant)
 			c.finality.note(shard, grant.Stored)

@@ -38,9 +38,8 @@ func (p pair) mountWith(ctx context.Context, roundTrip time.Duration, kernel fsc
 	}
 	c := must(p.cluster.ClientWith(ctx, "office", fsclient.Options{Observer: kernel, CacheBytes: 512 << 20}))
 	timed := must(p.a.Create(ctx, root, fsop.Create{Dir: p.mkdir(ctx, ident.Root, fmt.Sprint(time.Now().UnixNano())), Name: "file", Mode: syscall.S_IFREG})).Ino
-	for range 4 {
-		must(c.LeaseRun(ctx, timed))
-	}
+	must(c.LeaseRun(ctx, timed))
+	time.Sleep(time.Second)
 	return c
 }
 

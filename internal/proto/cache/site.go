@@ -61,6 +61,12 @@ func AnswerPings(server *wire.Server) {
 	})
 }
 
+// Ping makes an empty call to a node, over the connection that requests for names use.
+func (r *Reader) Ping(ctx context.Context, addr string) error {
+	_, _, err := pingMethod.Call(ctx, r.options.Client, addr, &wire.Empty{})
+	return err
+}
+
 // SiteWatchdog tells a site cache that is fetching from one that has gone silent.
 type SiteWatchdog struct{ watchdog *watchdog }
 
