@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -102,10 +101,12 @@ func (c *findOptions) search(cmd *cobra.Command, typed string, found func(*walk.
 
 // printer returns what prints one match. A terminal, which has a clearing, gets each at once.
 func (c *findOptions) printer(out *bufio.Writer, clearing string) func(*walk.Entry) error {
+	var line []byte
 	return func(e *walk.Entry) (err error) {
 		switch {
 		case c.asJSON:
-			line, _ := json.Marshal(c.recorder.Record(e)) // Each field has an encoding.
+			record := c.recorder.Record(e)
+			line = record.AppendJSON(line[:0])
 			_, err = io.WriteString(out, clearing+jsonAsText(string(line))+"\n")
 		case c.null:
 			_, err = io.WriteString(out, e.Path+"\x00")

@@ -17,6 +17,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
+	"github.com/shoal-fs/shoal/internal/ops/walk"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -27,19 +28,22 @@ var RuleNameLast = rule.Declare("an imported file gets its name only once it is 
 // leastSpread is the size from which a file goes to any shard. A smaller one stays with its folder, whose listing then describes it.
 const leastSpread = chunk.Size
 
+const partsAtOnce = 32
+
 // cluster is the side that is in the live tree, or in a snapshot. Owners check changes, and it checks reads itself.
 type cluster struct {
 	client   *fsclient.Client
 	user     fsop.User
 	snapshot ident.Epoch
 	random   *rand.Rand
+	parts    walk.Turns // for the parts of large folders
 }
 
 func newCluster(client *fsclient.Client, user fsop.User) *cluster {
 	if client.Facts().SquashRoot {
 		user = user.Squashed()
 	}
-	return &cluster{client: client, user: user, random: ident.NewRandom()}
+	return &cluster{client: client, user: user, random: ident.NewRandom(), parts: walk.NewTurns(partsAtOnce)}
 }
 
 func (c *cluster) bulk() fsclient.Bulk { return c.client.Bulk(c.snapshot) }
@@ -88,7 +92,7 @@ func (c *cluster) nodeOf(dir *node, entry *fsop.DirEntry) *node {
 }
 
 func (c *cluster) list(ctx context.Context, dir *node) ([]*node, error) {
-	attr, entries, err := c.bulk().List(ctx, dir.Ino)
+	attr, entries, err := c.parts.List(ctx, c.bulk(), dir.Ino)
 	switch {
 	case err != nil:
 		return nil, err

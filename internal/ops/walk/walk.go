@@ -1,5 +1,5 @@
 // Package walk goes through a folder of the live tree or of a snapshot, with many calls in flight. It takes no leases, and keeps
-// only the pages that it is working on. Imports and exports pair two trees, and use only its turns, shares and patterns.
+// only the pages that it is working on. Imports and exports pair two trees, and use its listing, turns, shares and patterns.
 package walk
 
 import (
@@ -18,12 +18,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-)
-
-const (
-	// A large folder is listed in up to mostParts at once. Each wastes up to a page, so it gets at least pagesPerPart.
-	mostParts, pagesPerPart = 32, 4
-	lastCookie              = fsop.Cookie(1<<62 - 1)
 )
 
 // ErrSnapshotDeleted ends a walk that has lost its snapshot.
@@ -115,12 +109,8 @@ func (w *Walk) enter(ctx context.Context, dir *Entry) {
 		w.fail(ctx, dir, syscall.EACCES)
 		return
 	}
-	if first := page.Next; first != 0 { // Cookies are hashes, so the first page tells how many there are.
-		parts := min(max(lastCookie/first/pagesPerPart, 1), mostParts)
-		width := (lastCookie-first)/parts + 1
-		for i := range parts {
-			w.turns.Descend(&w.tasks, func() { w.list(ctx, dir, first+i*width, first+(i+1)*width) })
-		}
+	for _, p := range partsAfter(page) {
+		w.turns.Descend(&w.tasks, func() { w.list(ctx, dir, p) })
 	}
 	w.visit(ctx, dir, page.Entries)
 }
@@ -154,16 +144,10 @@ func (w *Walk) inodeOf(ctx context.Context, ino ident.Ino) (*fsop.Inode, error) 
 	return w.tree.Describe(ctx, ino)
 }
 
-// list visits the entries whose cookies are above after, and at most last.
-func (w *Walk) list(ctx context.Context, dir *Entry, after, last fsop.Cookie) {
-	for after != 0 && after < last {
-		page, err := w.page(ctx, dir, after)
-		if err != nil {
-			w.fail(ctx, dir, err)
-			return
-		}
-		after = page.Next
-		w.visit(ctx, dir, slices.DeleteFunc(page.Entries, func(e fsop.DirEntry) bool { return fsop.CookieOf(e.Name) > last }))
+func (w *Walk) list(ctx context.Context, dir *Entry, p part) {
+	fetch := func(after fsop.Cookie) (*fsop.PastReply, error) { return w.page(ctx, dir, after) }
+	if err := p.list(fetch, func(page *fsop.PastReply) { w.visit(ctx, dir, page.Entries) }); err != nil {
+		w.fail(ctx, dir, err)
 	}
 }
 

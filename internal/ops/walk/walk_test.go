@@ -217,3 +217,18 @@ func TestAWalkEndsWithItsSnapshotOrItsOutput(t *testing.T) {
 		}
 	})
 }
+
+func TestAListingInPartsHasEachNameOnceAndInOrder(t *testing.T) {
+	withShow(t, func(s *show) {
+		s.fillLargeFolder()
+		_, entries, err := walk.NewTurns(8).List(s.ctx, s.walker.Bulk(0), s.made["/show/large"])
+		if check(err); len(entries) != 200 {
+			s.Errorf("it has %d names", len(entries))
+		}
+		for i, e := range entries {
+			if e.Ino != s.made["/show/large/"+e.Name] || i > 0 && fsop.CookieOf(entries[i-1].Name) >= fsop.CookieOf(e.Name) {
+				s.Errorf("entry %d is %+v", i, e)
+			}
+		}
+	})
+}
