@@ -23,7 +23,7 @@ func TestAVendorsWatchIsOfItsProjectAndEndsWithIt(t *testing.T) {
 		defer inner.Close()
 
 		notes := inner.NewNotes()
-		reply := must(notes.Take(t.Context(), fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: ident.Root.Shard()}, Add: []ident.Ino{ident.Root}}))
+		reply := must(notes.Take(t.Context(), fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: ident.Root.Shard()}, Follow: []ident.Ino{ident.Root}}))
 		expect(t, a.Mkdir("secret", 0o755), nil)
 		later := must(notes.Take(t.Context(), fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: ident.Root.Shard(), Token: reply.Token}}))
 		if later.Token == 0 || len(reply.Inodes)+len(later.Inodes)+len(later.Names) > 0 {

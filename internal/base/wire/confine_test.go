@@ -34,7 +34,7 @@ const (
 
 // unchecked are the fields in which a vendor may name any inode without being refused. Each is either dropped, or concerns
 // only what the sender itself holds or expects.
-var unchecked = strings.Fields("Surrendered Wrote Only Replaces Open Making Locked Doubted Finished Reads Beside")
+var unchecked = strings.Fields("Surrendered Wrote Only Replaces Open Making Locked Doubted Finished Reads Beside Follow Unfollow")
 
 func noError[T any](value T, err error) T {
 	if err != nil {
@@ -182,7 +182,7 @@ func TestAProjectsCredentialGetsNothingFromOutsideIt(t *testing.T) {
 	}
 	defer wire.RuleConfine.Omit()()
 	breaches := tryEveryMethod(t)
-	for method := range strings.FieldsSeq("lookup stat list chunks xattrs read read-fresh locate cache-read lease-pages past-stat past-lookup past-list past-xattrs past-chunks past-read") {
+	for method := range strings.FieldsSeq("lookup stat list chunks xattrs read read-fresh locate cache-read lease-pages past-stat past-lookup past-list past-xattrs past-chunks past-read watch") {
 		if !slices.Contains(breaches, method+" tells a secret") {
 			t.Errorf("even without the check, the test gets no secret from %s", method)
 		}

@@ -36,10 +36,10 @@ type WatchCursor struct {
 // WatchRequest changes a watch.
 type WatchRequest struct {
 	WatchCursor
-	Root ident.Ino   // is the credential's, so that the watch ends with its project
-	Add  []ident.Ino `confine:"drop"`
-	Drop []ident.Ino `confine:"own"`
-	End  bool
+	Root     ident.Ino   // is the credential's, so that the watch ends with its project
+	Follow   []ident.Ino `confine:"drop"`
+	Unfollow []ident.Ino `confine:"own"`
+	End      bool
 }
 
 // WatchReply has the present state of what was added or noted. Whatever changes later is noted again.

@@ -242,19 +242,19 @@ func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Root")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Add)))
-	for za0001 := range z.Add {
-		o, err = z.Add[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Follow)))
+	for za0001 := range z.Follow {
+		o, err = z.Follow[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Add", za0001)
+			err = msgp.WrapError(err, "Follow", za0001)
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Drop)))
-	for za0002 := range z.Drop {
-		o, err = z.Drop[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unfollow)))
+	for za0002 := range z.Unfollow {
+		o, err = z.Unfollow[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Drop", za0002)
+			err = msgp.WrapError(err, "Unfollow", za0002)
 			return
 		}
 	}
@@ -290,22 +290,22 @@ func (z *WatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Add")
+			err = msgp.WrapError(err, "Follow")
 			return
 		}
 		if zb0002 > zac3af093limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Add) >= int(zb0002) {
-			z.Add = (z.Add)[:zb0002]
+		if cap(z.Follow) >= int(zb0002) {
+			z.Follow = (z.Follow)[:zb0002]
 		} else {
-			z.Add = make([]ident.Ino, zb0002)
+			z.Follow = make([]ident.Ino, zb0002)
 		}
-		for za0001 := range z.Add {
-			bts, err = z.Add[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Follow {
+			bts, err = z.Follow[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Add", za0001)
+				err = msgp.WrapError(err, "Follow", za0001)
 				return
 			}
 		}
@@ -315,22 +315,22 @@ func (z *WatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Drop")
+			err = msgp.WrapError(err, "Unfollow")
 			return
 		}
 		if zb0003 > zac3af093limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Drop) >= int(zb0003) {
-			z.Drop = (z.Drop)[:zb0003]
+		if cap(z.Unfollow) >= int(zb0003) {
+			z.Unfollow = (z.Unfollow)[:zb0003]
 		} else {
-			z.Drop = make([]ident.Ino, zb0003)
+			z.Unfollow = make([]ident.Ino, zb0003)
 		}
-		for za0002 := range z.Drop {
-			bts, err = z.Drop[za0002].UnmarshalMsg(bts)
+		for za0002 := range z.Unfollow {
+			bts, err = z.Unfollow[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Drop", za0002)
+				err = msgp.WrapError(err, "Unfollow", za0002)
 				return
 			}
 		}
@@ -360,12 +360,12 @@ func (z *WatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WatchRequest) Msgsize() (s int) {
 	s = 1 + z.WatchCursor.Msgsize() + z.Root.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Add {
-		s += z.Add[za0001].Msgsize()
+	for za0001 := range z.Follow {
+		s += z.Follow[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Drop {
-		s += z.Drop[za0002].Msgsize()
+	for za0002 := range z.Unfollow {
+		s += z.Unfollow[za0002].Msgsize()
 	}
 	s += msgp.BoolSize
 	return

@@ -195,12 +195,12 @@ func (o notifier) advance(req *fsop.WatchRequest) (token uint64, notes []note, _
 		o.forget(w)
 		return 0, nil, nil
 	}
-	for _, ino := range req.Drop {
+	for _, ino := range req.Unfollow {
 		o.drop(w, ino)
 	}
 	notes = w.takeNotes()
 	o.charge(w, -len(notes))
-	for _, ino := range req.Add {
+	for _, ino := range req.Follow {
 		if _, has := w.inodes[ino]; !has {
 			w.inodes[ino], o.watches.byInode[ino] = struct{}{}, append(o.watches.byInode[ino], w)
 			if !o.charge(w, 1) {
@@ -215,14 +215,14 @@ func (o notifier) advance(req *fsop.WatchRequest) (token uint64, notes []note, _
 }
 
 func (o notifier) watch(ctx context.Context, req *fsop.WatchRequest) (*fsop.WatchReply, error) {
-	if max(len(req.Add), len(req.Drop)) > fsop.MaxWatchPage || slices.ContainsFunc(req.Add, func(ino ident.Ino) bool { return ino == 0 || ino.Shard() != o.id }) {
+	if max(len(req.Follow), len(req.Unfollow)) > fsop.MaxWatchPage || slices.ContainsFunc(req.Follow, func(ino ident.Ino) bool { return ino == 0 || ino.Shard() != o.id }) {
 		return nil, wire.Errorf(wire.Invalid, "a watch takes up to %d inodes at once, all of its own shard", fsop.MaxWatchPage)
 	}
 	token, notes, err := o.advance(req)
 	if err != nil {
 		return nil, err
 	}
-	reply := &fsop.WatchReply{Token: token, More: len(notes)-len(req.Add) == fsop.MaxWatchPage}
+	reply := &fsop.WatchReply{Token: token, More: len(notes)-len(req.Follow) == fsop.MaxWatchPage}
 	return reply, o.commits.Glance(ctx, func(v commit.View) error {
 		reply.Inodes, reply.Names = nil, nil
 		return tier.Together(len(notes), func(i int) error {

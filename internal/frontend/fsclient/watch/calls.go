@@ -104,7 +104,7 @@ func (c *calls) take(s *shard) {
 		if s.token, s.due = reply.Token, s.due || reply.More; s.token == 0 {
 			s.beginAgain()
 		} else {
-			c.setNoted(s, req.Add, reply)
+			c.setNoted(s, req.Follow, reply)
 		}
 	})
 }

@@ -64,13 +64,13 @@ func (all shards) unfollow(e *entry) {
 func (s *shard) takeRequest() fsop.WatchRequest {
 	req := fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: s.id, Token: s.token}, End: len(s.followed) == 0}
 	for ino := range s.toTell {
-		if len(req.Add)+len(req.Drop) == fsop.MaxWatchPage {
+		if len(req.Follow)+len(req.Unfollow) == fsop.MaxWatchPage {
 			break
 		}
 		if delete(s.toTell, ino); s.followed[ino] != nil {
-			req.Add = append(req.Add, ino)
+			req.Follow = append(req.Follow, ino)
 		} else {
-			req.Drop = append(req.Drop, ino)
+			req.Unfollow = append(req.Unfollow, ino)
 		}
 	}
 	s.due = false
