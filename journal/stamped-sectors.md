@@ -25,6 +25,7 @@ Records and indexes are laid out as before, in offsets that do not count the sta
 - **A salt in each stamp,** as first planned, is not needed. The frames' checksums already tell this use of a file from the last.
 - **Stamps that depend on their place in a new file too.** Filling would then compute and write 8 MiB of distinct sectors, and each simulated disk would hold them. One blank sector for each file does as well.
 - **Waiting for the first file to fill.** A node learns its level after it has opened its volume, so its first 8 MiB had no stamps, and a short benchmark showed no gain. A volume now leaves such a file as soon as a stamped one is ready.
+- **A test of compaction began to fail in a third of its runs,** and we suspected the stamps' room. But the same compactions only began at other moments. One that ended just before the journal filled made writers wait 3.7 s for its checkpoint. A compaction now gives way earlier, at the pressure under which none would begin.
 
 ## Tests
 J13's tests pass unchanged. `volume.TestNoDamageJustAfterAStampedWriteLosesItUnseen` cuts the power at each of 60 answers, harms the last write in seven ways, and fails without either rule.

@@ -15,6 +15,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -39,20 +40,21 @@ var errCompacting = errors.New("compacting")
 // errCrowded puts a compaction off. If it queued for memory, the node's flushes would queue behind it.
 var errCrowded = errors.New("the node has too many packs under way")
 
-// errPressed ends a compaction that holds the flush lock while writers wait for a flush.
-var errPressed = errors.New("the journal is full")
+// errPressed ends a compaction that holds the flush lock while writers will soon wait for a flush.
+var errPressed = errors.New("the journal is filling")
 
-// lookForWritersEvery is how often a compaction checks whether the journal is full.
+// lookForWritersEvery is how often a compaction checks whether the journal is filling.
 const lookForWritersEvery = 100 * time.Millisecond
 
-// compactUnlessPressed runs compact, which may take long over cold metadata, and cuts it short if the journal fills.
+// compactUnlessPressed runs compact, which may take long over cold metadata, and cuts it short at the pressure under which
+// none would begin. Once the journal is full it is too late, since the checkpoint after a compaction cannot be cut short.
 func (o flusher) compactUnlessPressed(ctx context.Context) error {
 	defer o.checkpointBeside(ctx)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		for clock.Sleep(ctx, lookForWritersEvery) == nil {
-			if o.log.Pressure() >= 1 {
+			if o.log.Pressure() > flushpolicy.HighPressure {
 				cancel(errPressed)
 				o.tiering.wake()
 			}
