@@ -32,7 +32,7 @@ func (s *site) plantLargeShards(ctx context.Context, plan *night.Plan) error {
 		return err
 	}
 	options, err := devcluster.Remembered(s.local.Dir())
-	if err == nil {
+	if options.Dir = s.local.Dir(); err == nil {
 		_, err = devcluster.Up(ctx, options)
 	}
 	return err

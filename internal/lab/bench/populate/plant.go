@@ -59,7 +59,7 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 			defer p.store.Close()
 			p.stoppedIn = p.store.Runs()
 			for _, dir := range dirs {
-				for n := range counts[dir] {
+				for _, n := range inStoredOrder(counts[dir]) {
 					if err := p.create(groupCtx, dir, Name(n)); err != nil {
 						return fmt.Errorf("planting %s in directory %d: %w", Name(n), dir, err)
 					}
@@ -73,6 +73,17 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 	}
 	_, err = store.Commit(ctx, stopped, draft)
 	return err
+}
+
+// inStoredOrder returns the numbers of a directory's files in the order of their entries. Each checkpoint then appends to the
+// runs, where any other order would have it rewrite them all.
+func inStoredOrder(count int) []int {
+	numbers, cookies := make([]int, count), make([]fsop.Cookie, count)
+	for n := range numbers {
+		numbers[n], cookies[n] = n, fsop.CookieOf(Name(n))
+	}
+	slices.SortFunc(numbers, func(a, b int) int { return cmp.Compare(cookies[a], cookies[b]) })
+	return numbers
 }
 
 type planter struct {
