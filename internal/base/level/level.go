@@ -83,6 +83,3 @@ var StampedSectors = Gate{6, "stamping the journals' sectors"}
 
 // Watching is a request that a node of 0.5.0 would refuse.
 var Watching = Gate{6, "watching for changes"}
-
-// Spares lets a shard prepare an inode before its create comes. A node of 0.5.0 would give it too early a time.
-var Spares = Gate{6, "making inodes ahead"}

@@ -54,9 +54,6 @@ func (t *Txn) Decide(req *Request, plan *Plan, decision *Decision) (Answer, erro
 	if _, err := t.run(steps); err != nil || plan.Refusal != nil {
 		return Answer{}, cmp.Or(err, plan.Refusal)
 	}
-	if born := &result.Attr; decision.Spare {
-		decision.BornAt, born.Atime, born.Mtime, born.Ctime = t.now, t.now, t.now, t.now
-	}
 	decision.Published, decision.Attempt = t.published, t.Summary.Attempt
 	t.put(txKey(classDecision, decision.Tx), decision)
 	t.noteEvent(req, plan)
@@ -75,7 +72,6 @@ func (t *Txn) Finish(tx TxID, verdict Verdict) (*Intent, error) {
 	if intent.Vote.Prepared != verdict.Prepared {
 		return &intent, nil
 	}
-	intent.At = cmp.Or(verdict.BornAt, intent.At)
 	t.now, t.published, t.promised = intent.At, verdict.Published, true
 	t.Holds = nil // whatever holds these keys is this intent, or one that commutes with it
 	// A step that only confirmed a name or a parent has done its work. It held nothing else, so it might fail if taken again.
@@ -100,7 +96,7 @@ func (v View) Verdict(tx TxID, participant ident.Shard) (Verdict, error) {
 func (d *Decision) For(participant ident.Shard) Verdict {
 	for _, vote := range d.Votes {
 		if vote.Shard == participant {
-			return Verdict{Prepared: vote.Prepared, Published: d.Published, Attempt: d.Attempt, BornAt: d.BornAt}
+			return Verdict{Prepared: vote.Prepared, Published: d.Published, Attempt: d.Attempt}
 		}
 	}
 	return Verdict{}

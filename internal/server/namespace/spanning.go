@@ -157,9 +157,6 @@ type Decision struct {
 	Published ident.Pos
 	// Attempt is the coordinator's, as in Summary. The transaction is in every snapshot with a higher number.
 	Attempt ident.Epoch
-	// Spare says that the one intent was prepared before the create came. The inode then gets BornAt as its times.
-	Spare  bool
-	BornAt fsop.Time
 }
 
 // Verdict is what a participant is to do with an intent. The zero Verdict aborts it.
@@ -168,5 +165,4 @@ type Verdict struct {
 	Published ident.Pos   // as in Decision
 	Attempt   ident.Epoch // as in Decision
 	Running   bool        // It says that there is no outcome yet, to a participant that would not wait for one.
-	BornAt    fsop.Time   // as in Decision
 }

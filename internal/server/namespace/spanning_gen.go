@@ -125,8 +125,8 @@ func (z *Access) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Tx.Coordinator.MarshalMsg(o)
@@ -156,12 +156,6 @@ func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
-		return
-	}
-	o = msgp.AppendBool(o, z.Spare)
-	o, err = z.BornAt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "BornAt")
 		return
 	}
 	return
@@ -259,22 +253,6 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Spare, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spare")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.BornAt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BornAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -293,7 +271,7 @@ func (z *Decision) Msgsize() (s int) {
 	for za0001 := range z.Votes {
 		s += z.Votes[za0001].Msgsize()
 	}
-	s += z.Published.Msgsize() + z.Attempt.Msgsize() + msgp.BoolSize + z.BornAt.Msgsize()
+	s += z.Published.Msgsize() + z.Attempt.Msgsize()
 	return
 }
 
@@ -1618,8 +1596,8 @@ func (z *TxID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Prepared.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Prepared")
@@ -1636,11 +1614,6 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Running)
-	o, err = z.BornAt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "BornAt")
-		return
-	}
 	return
 }
 
@@ -1685,14 +1658,6 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.BornAt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BornAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1707,7 +1672,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize() + msgp.BoolSize + z.BornAt.Msgsize()
+	s = 1 + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -105,13 +105,8 @@ func (o *owner) queryShard(ctx context.Context, req *namespace.Request, q namesp
 // coordinate makes a change that spans shards, by the two phases that transactions describes. If it does not decide, it
 // tells the participants to abort.
 func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker, plan *namespace.Plan) (answer namespace.Answer, _ error) {
-	var gaveWay []ident.Shard
-	var err error
-	tx := o.spares.take(ctx, o, req, plan)
-	if tx == nil {
-		tx = beginTransaction(o, plan.Others(o.id))
-		gaveWay, err = o.collectVotes(ctx, req, plan, tx.others, &tx.decision)
-	}
+	tx := beginTransaction(o, plan.Others(o.id))
+	gaveWay, err := o.collectVotes(ctx, req, plan, tx.others, &tx.decision)
 	decision := &tx.decision
 	var own *commit.Proposal // It is this shard's own step, if the votes have come that far.
 	if err == nil {
@@ -204,7 +199,7 @@ func (o *owner) announce(decision *namespace.Decision) {
 			var group errgroup.Group
 			for _, vote := range decision.Votes {
 				group.Go(func() error {
-					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared, Published: decision.Published, Attempt: decision.Attempt, BornAt: decision.BornAt})
+					_, err := ask(o.ctx, o.host, finishMethod, vote.Shard, &finishRequest{Shard: vote.Shard, Tx: decision.Tx, Prepared: vote.Prepared, Published: decision.Published, Attempt: decision.Attempt})
 					return err
 				})
 			}

@@ -59,7 +59,6 @@ type finishRequest struct {
 	// Published is as in namespace.Verdict.
 	Published ident.Pos
 	Attempt   ident.Epoch // It is as in namespace.Verdict.
-	BornAt    fsop.Time   // So is this.
 }
 
 type outcomeRequest struct {

@@ -432,8 +432,8 @@ func (z *fallbackList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *finishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -457,11 +457,6 @@ func (z *finishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
-		return
-	}
-	o, err = z.BornAt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "BornAt")
 		return
 	}
 	return
@@ -516,14 +511,6 @@ func (z *finishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.BornAt.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BornAt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -538,7 +525,7 @@ func (z *finishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *finishRequest) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize() + z.Tx.Msgsize() + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize() + z.BornAt.Msgsize()
+	s = 1 + z.Shard.Msgsize() + z.Tx.Msgsize() + z.Prepared.Msgsize() + z.Published.Msgsize() + z.Attempt.Msgsize()
 	return
 }
 

@@ -71,7 +71,6 @@ type owner struct {
 	// oldestPatch is at or before the first record that is still to be flushed, while there is one.
 	oldestPatch ident.Pos
 	outgoing    outgoingHandoff
-	spares      spares
 }
 
 func (h *Host) newOwner(id ident.Shard, epoch ident.Epoch) *owner {

@@ -129,7 +129,7 @@ func (o *owner) hold(intent *namespace.Intent) {
 func resolve(ctx context.Context, o *owner, req *outcomeRequest) error {
 	outcome, err := ask(ctx, o.host, outcomeMethod, req.Tx.Coordinator, req)
 	if err == nil && !outcome.Running {
-		_, err = o.finish(ctx, &finishRequest{Tx: req.Tx, Prepared: outcome.Prepared, Published: outcome.Published, Attempt: outcome.Attempt, BornAt: outcome.BornAt})
+		_, err = o.finish(ctx, &finishRequest{Tx: req.Tx, Prepared: outcome.Prepared, Published: outcome.Published, Attempt: outcome.Attempt})
 	}
 	return err
 }
@@ -140,7 +140,7 @@ func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, er
 	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{
 		Exempt: true,
 		Build: func(t *namespace.Txn) (err error) {
-			intent, err = t.Finish(req.Tx, namespace.Verdict{Prepared: req.Prepared, Published: req.Published, Attempt: req.Attempt, BornAt: req.BornAt})
+			intent, err = t.Finish(req.Tx, namespace.Verdict{Prepared: req.Prepared, Published: req.Published, Attempt: req.Attempt})
 			return err
 		},
 		Staged: func() {
