@@ -49,7 +49,7 @@ Counting files that are read in small pieces as the mount's streams gave 241 to 
 
 ## Eight first readers in place of two
 
-A trial gained 4 to 30% on `fresh-frames`. It was not taken, since what it costs the link of an owner, or of the replica in the readers' zone, has not been measured. That node would send a new file up to eight times, and read its records as often.
+A trial gained 4 to 30% on `fresh-frames`. It was not taken, since what it costs the link of an owner, or of the replica in the readers' zone, has not been measured. That node would send a new file up to eight times, and read its records as often. It has [since been taken](streams.md).
 
 ## Cold files
 

@@ -59,9 +59,21 @@ A node now asks the owner before it refers a long read. A tile is still referred
 
 `status` could show a share over 100%, because it counted the bases that flushes read back. Those are now left out.
 
+## Where the bytes cross
+We counted each node's replies by method and zone. Render night ran on six nodes and six mounts, all on four busy cores, with one task a second, 1 GiB of textures and cache disks of the advised 680 MiB.
+
+- **A tile made its whole changed chunk cross.** A flush in the middle of a write leaves a chunk with a base and later changes, which the owner put together. Now the zone's replica does that, and meanwhile the owner sends only the tile.
+- **Asking whether a lender had a chunk fetched a block of it.** It now fetches none. That was half of the small transfers between nodes.
+
+With journals of 2 GiB, 2.3, 2.0 and 3.1% crossed in three runs of 150 s, after 30 s of warming up. An earlier run with 10 s of that had 4.6%. No run of the old code had this shape, so the gain of the two changes is not known.
+With 1,832 random writes into the cache disks' files, 2.3% crossed and every byte was right.
+
+We first blamed tiles for the rest, and were wrong. With journals of 1 GiB and 64 shards, 9% crossed before the changes and 11% after. Nearly all of that was frames: a filling journal flushes them before their readers come, or before
+their headers are written. The 11 to 12% of [the run on separate machines](where-the-time-goes.md) is probably the same, since only 12 s of its writes were unflushed. So the share depends on the journals' size as much as on the caches'.
+
 ## Still open
 A flush leaves its chunks in the owner's zone, so a frame that is first read just afterwards crosses two times in three. The bucket would be cheaper, but takes 50 to 200 ms.
-A chunk that has both a base and later changes, or that is a clone's, is put together by its owner for a reader who waits, and crosses whole.
+A chunk that has both a base and later changes, or that is a clone's, is put together by its owner for a long read or a header, and crosses whole.
 A default night on 32 cores has 1 GiB of textures and 512 MiB of cache in a zone, and about a quarter of its bytes crossed.
 
 ## Details as of 0.6.0
