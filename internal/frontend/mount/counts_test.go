@@ -75,7 +75,10 @@ var costs = []costRow{
 	{"long open, unlink", cost{4, 1, 1, 3, 0}, onLongOpenFile((*scene).unlink)},
 }
 
-func TestCommonCallsCostWhatTheTableSays(t *testing.T) { newMeter(t).checkCosts(costs) }
+func TestCommonCallsCostWhatTheTableSays(t *testing.T) {
+	needKeptNames(t)
+	newMeter(t).checkCosts(costs)
+}
 
 func (m *meter) checkCosts(rows []costRow) {
 	for _, row := range rows {
