@@ -27,8 +27,9 @@ A walk checks a folder's permissions before it uses any name there, and asks for
 
 The trial also waited for each caller to run before an expiry. Absent names do not need that. The kernel gives one its timeout only in `fuse_lookup`, under the folder's lock, which the expiry takes.
 
-An expiry can wait long for that lock, behind a change that the cluster is slow to take. After 5 ms a caller therefore goes on if its stack shows that it is past its walk, or if each kept name is found to be still absent.
-If neither holds, and it may have the lock itself, it is sent back with ESTALE after a second. The kernel then repeats the call and uses no cached name.
+An expiry can wait long for that lock, behind a change that the cluster is slow to take. After 5 ms a caller therefore goes on if its stack shows that it is in no walk, or if each kept name is found to be still absent.
+If neither holds, and it may have the lock itself, as a stacked file system may, it is sent back with ESTALE after a second. The kernel then repeats the call and uses no cached name.
+The first form let only changes go on, and sent back every other call that was no walk. A tester, a model, paused a node under a look-up, and got ESTALE from `fstat` and `fchdir`, which the kernel does not repeat.
 
 A folder's first miss is not kept, since it mostly comes just before a create, which would have to expire it. A mount keeps 65,536 names at most, and 8,192 in a folder. It expires the folders that were used longest ago at three quarters of that.
 

@@ -242,12 +242,16 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 		case <-r.Context().Done():
 			return unix.EINTR
 		case <-locked:
-			_, err := r.Thread().AwaitCall(r.Context())
+			call, err := r.Thread().AwaitCall(r.Context())
+			use := thread.NameUseUnknown
+			if RuleStacks.Kept() {
+				use = r.Thread().NameUse()
+			}
 			if !RulePassHolder.Kept() {
 				continue
-			} else if err == nil && RuleStacks.Kept() && r.Thread().HasWalked() || ns.areStillAbsent(r, dir, expired) {
+			} else if use == thread.UsesNoName || ns.areStillAbsent(r, dir, expired) {
 				return nil
-			} else if err != nil || stageOf(r) != thread.Walking || ns.isMover(r) {
+			} else if use == thread.NameUseUnknown && (err != nil || call.MayLock()) || ns.isMover(r) {
 				sendBack = time.After(followWait)
 			}
 		case <-sendBack: // The kernel repeats the call with none of its names, once the caller has let go of its locks.

@@ -261,6 +261,24 @@ func TestAWalkDoesNotWaitForASlowChangeOfAnotherName(t *testing.T) {
 	must(t, finish())
 }
 
+// The slow look-up keeps the expiry from its lock, and the kernel would repeat none of these calls.
+func TestCallsOnAFoldersDescriptorDoNotWaitAtItsGate(t *testing.T) {
+	a, b := keeping(t)
+	lib := int(b.open("lib", os.O_RDONLY).Fd())
+	b.missUntilKept("lib/plugin.so")
+	finish := b.heldUp(mount.AtLookup, "slow", func() error { return unix.Faccessat(lib, "slow", unix.F_OK, 0) })
+	a.write("lib/plugin.so", "")
+	must(t, unix.Fstat(lib, new(unix.Stat_t)))
+	must(t, unix.Faccessat2(lib, "", unix.X_OK, unix.AT_EMPTY_PATH))
+	wantError(t, errorOf(unix.Fgetxattr(lib, "user.none", nil)), unix.ENODATA)
+	b.open("lib", os.O_RDONLY)
+	found := make(chan error, 1)
+	go func() { found <- unix.Faccessat(lib, "plugin.so", unix.F_OK, 0) }()
+	time.Sleep(3 * time.Second) // A walk that was sent back twice would fail by now.
+	wantError(t, finish(), unix.ENOENT)
+	must(t, <-found)
+}
+
 // The name takes several records.
 var longName = "lib/" + strings.Repeat("long-name.", 15)
 

@@ -44,18 +44,31 @@ func (id ID) Stage() Stage {
 	return StageUnknown
 }
 
-// HasWalked reports whether a sleeping thread is known to check permissions for a change, and so to have looked its names up.
-func (id ID) HasWalked() bool {
-	stack, _ := id.read("stack")
-	isIn := func(prefix string) bool { return bytes.Contains(stack, []byte(" "+prefix)) }
-	if isIn("link_path_walk") || isIn("lookup_one") {
-		return false
-	}
-	return isIn("path_openat") && isIn("fuse_permission") || slices.ContainsFunc(changingFunctions, isIn)
-}
+// NameUse is what a thread that checks a folder's attributes will do with the names in it.
+type NameUse int
 
-var changingFunctions = []string{
-	"vfs_rename", "vfs_rmdir", "vfs_unlink", "vfs_mkdir", "vfs_mknod", "vfs_create", "vfs_link", "vfs_symlink", "notify_change", "vfs_setxattr", "vfs_removexattr",
+const (
+	// NameUseUnknown may be followed by the use of a name, and the thread may have the folder's lock.
+	NameUseUnknown NameUse = iota
+	// UsesName is a step of a walk, which has no lock of that folder.
+	UsesName
+	// UsesNoName is any other check. The kernel makes one of its own before it looks a name up.
+	UsesNoName
+)
+
+// NameUse returns that of a thread which is asleep in its request. A walk shows by its callers too, in case it has been inlined.
+func (id ID) NameUse() NameUse {
+	stack, _ := id.read("stack")
+	isIn := func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return bytes.Contains(stack, []byte(part)) })
+	}
+	switch {
+	case isIn(" lookup_one_unlocked", " lookup_one_len_unlocked", " link_path_walk"):
+		return UsesName
+	case !isIn(" fuse_") || isIn("lookup_one", "path_lookupat", "filename_lookup", "_parentat"):
+		return NameUseUnknown
+	}
+	return UsesNoName
 }
 
 // ShowsStack reports whether this process may read a thread's kernel stack.
