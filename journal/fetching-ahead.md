@@ -58,6 +58,7 @@ So a job that picks a few siblings at random pays up to 8% more requests, and ga
 - **The mount knows a file's name.** It keeps none for a small file, so the first sweeps of files never ran. The scout now finds the name in the listing.
 - **A mapping needs the lease on the size.** The lease on the attributes does for that. It needs the one on the pages.
 - **A near sweep can start at the first sibling.** It then spent its little credit behind the program, and took 775 round trips for assets in order. It now skips what has been entered.
+- **A render worker would meet no siblings worth a sweep.** Its shots are siblings. In three short render nights the scout listed other shots, which cost about a quarter more revocations. A near client now starts no sweep among folders in one of which it has changed a name. With that, two more pairs of nights had 60.7 and 69.5 operations a second at the servers, against 60.3 and 70.9 without the scout, and no more revocations. They had three nodes, two mounts, small frames and 30 tasks or so each.
 
 ## What stands in the way
 

@@ -54,6 +54,7 @@ func (c *Client) noteMiss(dir *fsop.Attr) {
 
 // noteOwnChange keeps this client's change to a directory from counting against listing it.
 func (c *Client) noteOwnChange(dir ident.Ino, version ident.Pos) {
+	c.scout.changed(dir)
 	c.meta.probes.update(uint64(dir), func(old *entry[probe]) *entry[probe] {
 		if old == nil {
 			return nil

@@ -67,6 +67,8 @@ type scout struct {
 	unused table[purchase]
 	// opens has the files that a far mount has lately opened, in case it goes on to map them.
 	opens table[opening]
+	// outputs has the folders in whose subfolders this client has changed names. Others probably write in the rest of those.
+	outputs table[struct{}]
 
 	mu      sync.Mutex
 	places  map[ident.Ino]*place
@@ -90,6 +92,7 @@ var libraryName = regexp.MustCompile(`\.so(\.\d+)*$`)
 
 func (s *scout) init(c *Client, forMount bool) {
 	s.client, s.forMount, s.unused.limit, s.opens.limit = c, forMount, c.meta.names.limit/4, c.meta.coldOpens.limit/4
+	s.outputs.limit = s.opens.limit
 }
 
 // place is what the scout knows of a folder.
@@ -163,6 +166,13 @@ func (s *scout) approach(ctx context.Context, parent ident.Ino, found fsop.Entry
 func (s *scout) used(dir ident.Ino) {
 	if s.unused.get(uint64(dir)) != nil {
 		s.learn(func() { s.enter(s.place(dir)) })
+	}
+}
+
+// changed is told of each folder in which this client has changed a name.
+func (s *scout) changed(dir ident.Ino) {
+	if access, _ := s.client.CachedAccess(dir); access.Parent != 0 && access.Parent != dir && s.outputs.get(uint64(access.Parent)) == nil {
+		s.outputs.put(uint64(access.Parent), &entry[struct{}]{})
 	}
 }
 
@@ -321,7 +331,7 @@ func (s *scout) addSibling(w *sweep, branch ident.Ino) {
 	if far := s.farCredit(); far > 0 && w.siblings >= 2 {
 		w.deep = true
 		s.grant(w, far)
-	} else if w.siblings >= nearSiblings {
+	} else if w.siblings >= nearSiblings && s.outputs.get(uint64(w.top.dir)) == nil {
 		w.deep = true
 		s.grant(w, nearCredit)
 	}

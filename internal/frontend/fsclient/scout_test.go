@@ -233,3 +233,21 @@ func TestANearClientFetchesAheadOnlyAsFarAsThatPays(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerLeasesNoShotThatItHasNotTouched(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		p.plantAssets(ctx, 20)
+		c := p.mountAt(ctx, time.Millisecond)
+		for i := range 15 {
+			_, shot := follow(ctx, c, "assets", fmt.Sprintf("%03d", i))
+			got := requestsOf(c, func() {
+				must(c.Lookup(ctx, shot.Ino, "frame"))
+				must(c.Create(ctx, root, fsop.Create{Dir: shot.Ino, Name: "frame", Mode: syscall.S_IFREG | 0o644}))
+				time.Sleep(100 * time.Millisecond)
+			})
+			if got != 2 {
+				p.Errorf("a frame in shot %d took %d requests", i, got)
+			}
+		}
+	})
+}
