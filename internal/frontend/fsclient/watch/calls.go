@@ -56,7 +56,7 @@ func startCalls(ctx context.Context, client *fsclient.Client, m *model) (_ *call
 func (c *calls) step() error {
 	for s := range c.shards.stirred {
 		delete(c.shards.stirred, s)
-		switch tell := s.due || len(s.toTell) > 0; {
+		switch tell := s.due || len(s.toTell)+len(s.backlog) > 0; {
 		case s.taking || s.listing:
 		case len(s.toList) > 0:
 			c.list(s)

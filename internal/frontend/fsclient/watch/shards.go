@@ -19,7 +19,9 @@ type shard struct {
 	token    uint64
 	// toTell has the inodes that are to be added or dropped, as followed says by then.
 	toTell map[ident.Ino]bool
-	toList map[*entry]bool
+	// backlog has finished files that are to be added again. They are the least likely to have changed, so they go last.
+	backlog []ident.Ino
+	toList  map[*entry]bool
 	// due is set while the owner may have notes.
 	due bool
 	// These are set while such a call is in flight.
@@ -73,15 +75,24 @@ func (s *shard) takeRequest() fsop.WatchRequest {
 			req.Unfollow = append(req.Unfollow, ino)
 		}
 	}
+	for ; len(s.backlog) > 0 && len(req.Follow)+len(req.Unfollow) < fsop.MaxWatchPage; s.backlog = s.backlog[1:] {
+		if ino := s.backlog[0]; s.followed[ino] != nil {
+			req.Follow = append(req.Follow, ino)
+		}
+	}
 	s.due = false
 	return req
 }
 
 // beginAgain has everything added and read afresh.
 func (s *shard) beginAgain() {
-	s.token, s.due, s.toTell, s.toList = 0, false, map[ident.Ino]bool{}, map[*entry]bool{}
+	s.token, s.due, s.backlog, s.toTell, s.toList = 0, false, nil, map[ident.Ino]bool{}, map[*entry]bool{}
 	for ino, entries := range s.followed {
-		s.toTell[ino] = true
+		if entries[0].described && !entries[0].unfinished {
+			s.backlog = append(s.backlog, ino)
+		} else {
+			s.toTell[ino] = true
+		}
 		for _, e := range entries {
 			e.listed = e.listed && !RuleCompareAfterLoss.Kept()
 		}

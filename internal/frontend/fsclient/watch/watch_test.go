@@ -190,6 +190,28 @@ func TestMoreThanAPageChangesAtOnce(t *testing.T) {
 	})
 }
 
+func TestMoreThanAPageOfFilesIsComparedAfterALongPause(t *testing.T) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		var paths, want []string
+		for i := range 1100 {
+			at := fmt.Sprint("/show/", i)
+			paths, want = append(paths, at), append(want, "write "+at, "close "+at)
+			check(f.worker.WriteFile(at, nil, 0o644))
+		}
+		time.Sleep(time.Second)
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		f.Pause("watcher")
+		time.Sleep(time.Minute)
+		for _, at := range paths {
+			check(f.worker.Truncate(at, 1))
+		}
+		f.Resume("watcher")
+		time.Sleep(5 * time.Second)
+		events.expect(want...)
+	})
+}
+
 func TestAUserHearsNothingOfAFolderThatIsBarred(t *testing.T) {
 	withFarm(t, simcluster.Options{}, func(f *farm) {
 		check(f.worker.Mkdir("/show/secret", 0o700))
