@@ -5,7 +5,8 @@ A tester, a model, could not learn the size of a shot or of an artist's files. `
 
 ## Why the export does not use this walk
 
-The plan was one walker for all three. But the export pairs two trees, and holds each folder whole, since it must know all of a listing before it deletes. That would have cost `du` memory for each entry of a large folder. So they share only the turns that go deep before they go wide, the choice of a share, and the patterns.
+The plan was one walker for all three. But the export pairs two trees, and holds each folder whole, since it must know all of a listing before it deletes. That would have cost `du` memory for each entry of a large folder. So they share only the listing of a large folder in parts, the turns that go deep before they go wide, the choice of a share, and the patterns.
+Listing in parts took a cold dry run over one folder of 500,000 files from 13.5 to 10.1 s, in one run. The export does not use the window below: its own reads would slow the probes, and we have not measured that.
 
 | Problem | What the walk does | What lost, unbuilt |
 | --- | --- | --- |
@@ -45,7 +46,7 @@ Three nodes with 256 MiB of memory cache and of disk cache each, the bucket and 
 | Four million, which did not stay in the caches | `du` | 111,000 | 138,000 | 51 MB |
 | | `find --parquet` | | 104,000 | 220 MB |
 
-The goals were 20,000 cold and 100,000 warm. JSON misses the second, since one goroutine at a time encodes it, and so does one huge folder in a snapshot. All these trees were made in one go, so their inodes lie close together and on their folders' shards. A tree that has grown for years will be slower from the bucket.
+The goals were 20,000 cold and 100,000 warm. One huge folder in a snapshot misses the second. So did JSON, until its lines were put together by hand. On a million planted files and three busy cores, that took it from 105,000 to 137,000 a second up to 166,000 to 170,000, in three runs each and beside other changes to the nodes. The command's processor time fell from about 7.1 to 4.4 s. All these trees were made in one go, so their inodes lie close together and on their folders' shards. A tree that has grown for years will be slower from the bucket.
 `du` also keeps each line that it prints: 52,611 of them took it to 137 MB. A row of Parquet took 18 bytes, and the library and the commands added about 10 MB to the program.
 
 ## Agreement

@@ -25,6 +25,7 @@ A list would survive a killed backup that has added some of those packs, but hou
 
 The quick way can only succeed. After any doubt, damage or missing object the shard is read whole, and that gives the verdict in the same words as before. Each of the three safety rules has a test that leaves it out and sees a restore fail.
 A seeded test makes eight backups of a tree with clones, late links, layers, compaction and other snapshots, and restores each. It passed 60 seeds.
+On real processes, a tree of a million files was backed up, changed by an import, a clone and a removal, and backed up twice more with `--keep 1`. The restored tree gave the same `find --json`, and the same bytes in the 1,100 files that had any.
 
 ## What it no longer sees
 

@@ -33,3 +33,15 @@ Our first version went on reporting the known files of a folder that the user co
 
 Three jobs on two mounts wrote 1,217 frames of about 1 MB in 150 s, beside one recursive watcher. The cluster grew from three nodes to six, lost one and shrank again. All shared three cores of a machine whose load was 100 to 200, and this is one run.
 Each frame had one `close`, and none came before its writer's. The median came 57 ms after it, the p99 113 ms and the last 230 ms. No writer stalled at the crash, so that node probably owned none of these files. A failover adds its 3 s to a watcher as it does to a writer.
+
+One folder then had 500,000 files, and one mount added small ones back to back. The machine's load was over 200.
+
+| What | Figure |
+| --- | --- |
+| Until `ready`, and the watcher's memory | It took 9.3 s and 290 MB, and 410 MB after a comparison. |
+| A `close`, in six bursts of 300 files | The median took 70 to 90 ms, and the slowest 170 ms. |
+| A file's cost to its writer: before, beside a watcher, and beside a stopped one | It took 3.4 to 4.3, 3.3 to 3.8 and 3.3 to 4.2 ms. A second run gave 5.2 to 5.7, 5.2 to 6.2 and 3.7 to 5.8. Once the watcher had ended both runs gave 2.2 to 3.0, so the noise hides anything under a third. |
+| The slowest `close` after all nodes had restarted, with the inodes added again in any order | It took 8.5 s, since the folder waited among its files. |
+| The same, with folders and open files first | It took 1.2 s, which is the listing. The writer took 8 and 15 ms a file while the rest were compared, on the same three cores. |
+
+So in a folder of this size a handoff still passes the goal of 1 s. Carrying the watches in a handoff, as leases are carried, would spare both the delay and the comparison.
