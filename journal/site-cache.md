@@ -29,4 +29,18 @@ Only the chosen one was built.
 
 ## Results
 
-With a warm site cache, a second workstation pulled 3 MB for the import of SciPy in place of 263, and under 1 MB for 612 MB of frames.
+These were taken with `shoal dev up --office 2`, at 70 ms and 100 MB/s. The nodes, the cache, the mounts and the program shared three cores of a machine whose load was 120 to 220, so the times are high. [Fetching ahead](fetching-ahead.md) describes the first two programs.
+
+| Work | First workstation, empty cache | Second workstation |
+| --- | --- | --- |
+| The import of SciPy | 8.6 to 11.9 s, and 263 MB over the link | 5.5 s, and 3 MB |
+| The stage | 1.7 to 2.5 s, and 13 MB | 1.3 to 1.6 s, and 1 MB |
+| 48 frames of 2K DPX, 8.8 MB each, read in order | 8 frames a second, and 426 MB | 42 frames a second, and under 1 MB |
+| 48 frames of 12.7 MB | 6 frames a second | 18 to 20, where a mount beside the cluster had 9 to 15 |
+
+`shoal check watch` passed on the office's mounts, with 104,796 calls in 94 s. Meanwhile the cache was killed twice, paused, cut off, damaged and wiped, and the cluster went from 3 nodes to 6 and back. The longest stall was 3.4 s.
+
+## What stands in the way
+
+A node [suspends](half-working-machines.md) a holder whose confirmations take over 100 ms, once those add up to 3.5 s. A mount takes a lease on an open file or folder again before it confirms, so at 70 ms it needs 140.
+A test that changed an office's open files and folders from the farm was suspended after 9 to 14 rounds, and each opening then took 1.2 s in place of 0.2. That protects the farm, as it should. But a holder that is only far could keep its leases on what nobody changes, and does not yet.
