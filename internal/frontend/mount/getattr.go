@@ -57,7 +57,7 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 	} else if !right {
 		lease = fsclient.Lease{}
 	}
-	out, shown := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, leasedAttr{&inode.Attr, lease, ops.leasesAbove(n)}
+	out, shown := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, leasedAttr{inode.Attr, lease, ops.leasesAbove(n)}
 	if needsLink(r, &inode.Attr) {
 		out.Nlink = 1
 		r.Reply(fusedev.Bytes(&out))

@@ -125,7 +125,7 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	if timed && !barred {
 		nameLeases, lasting = ops.leasesIfBusy(trail, child, at)
 	}
-	shown, nameLease := leasedAttr{&inode.Attr, lease, ops.leasesAbove(child)}, found.Lease
+	shown, nameLease := leasedAttr{inode.Attr, lease, ops.leasesAbove(child)}, found.Lease
 	if nameLeases != nil && ops.voucher.isOn() && !ops.isMover(r) {
 		lasting = ops.vouchFor(r, child, shown) && lasting
 	} else if lasting = false; child.isDir {
