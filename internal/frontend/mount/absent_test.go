@@ -415,7 +415,9 @@ func racePaths(a, b folder, faults ...func()) (stale int64) {
 	defer callers.Wait()
 	defer stop.Store(true)
 	for _, fault := range faults {
-		b.missUntilKept(fmt.Sprint(done.Load()+perFault, "/probe"))
+		last := fmt.Sprint(done.Load() + perFault - 1)
+		b.missUntilKept(last + "/probe")
+		b.statUntilLasting(last + "/old")
 		var faulting sync.WaitGroup
 		faulting.Go(fault)
 		for range perFault {
@@ -429,8 +431,22 @@ func racePaths(a, b folder, faults ...func()) (stale int64) {
 }
 
 func TestKeptNamesStayRightThroughFreezesCrashesAndRestarts(t *testing.T) {
+	wantEqual(t, "the wrong answers", raceThroughFaults(t), 0)
+}
+
+// The other rules matter only at moments that a race seldom meets, and their tests stage those.
+func TestWithoutEachRuleKeptNamesGoWrongInThatRace(t *testing.T) {
+	t.Parallel()
+	for _, r := range []*rule.Rule{mount.RuleGate, mount.RuleInheritNames, mount.RuleEndLastingName} {
+		t.Run(r.Name(), func(t *testing.T) { // A mount that follows a move drops the old name anyway.
+			wantEqual(t, "whether any answer is wrong", raceThroughFaults(t, r, mount.RuleFollow) > 0, true)
+		})
+	}
+}
+
+func raceThroughFaults(t *testing.T, omitted ...*rule.Rule) (stale int64) {
 	needKeptNames(t)
-	a, b := withKeeper(t, mount.RuleNoGates)
+	a, b := withKeeper(t, append(omitted, mount.RuleNoGates)...)
 	signalBoth := func(signal unix.Signal) {
 		if err := errors.Join(b.process.Process.Signal(signal), unix.Kill(b.server, signal)); err != nil {
 			t.Error(err)
@@ -441,5 +457,9 @@ func TestKeptNamesStayRightThroughFreezesCrashesAndRestarts(t *testing.T) {
 		time.Sleep(clock.LeaseTerm * 3 / 2)
 		signalBoth(unix.SIGCONT)
 	}
-	wantEqual(t, "the wrong answers", racePaths(a, b, func() {}, b.crash, b.restart, freeze), 0)
+	faults := []func(){func() {}, b.crash, freeze}
+	if omitted == nil { // A restart waits for the names to end.
+		faults = append(faults, b.restart)
+	}
+	return racePaths(a, b, faults...)
 }
