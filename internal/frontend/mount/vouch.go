@@ -173,7 +173,6 @@ func (v *voucher) vouch(dir *node, sync int, answer func(*request)) bool {
 			v.mu.Unlock()
 		}
 		if answer != nil {
-			v.conn.Help()
 			v.answers.Store(&vouchedReply{dir, answer})
 			defer v.answers.Store(nil)
 			_, _ = v.sizeOf(fd, sync) // The next request tries again.

@@ -100,7 +100,6 @@ func newConn(hidden *fusedev.Conn, root int, opts Options) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(root))
 	}
-	hidden.ShareLanes(opts.Mount)
 	return &Conn{Conn: hidden, opts: opts, openers: openers, files: map[fusedev.NodeID]*File{}}, nil
 }
 

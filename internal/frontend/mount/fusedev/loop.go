@@ -73,8 +73,6 @@ type Conn struct {
 		missedAt time.Time
 	}
 
-	lanes              *lanes
-	hidden             bool
 	handler            Handler
 	ctx                context.Context
 	idle               atomic.Int32 // workers that wait for a request, or are about to
@@ -92,7 +90,7 @@ type Conn struct {
 }
 
 func newConn(device *os.File, opts Options) *Conn {
-	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}, lanes: &lanes{stir: make(chan struct{}, 1)}}
+	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
 }
 
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,
@@ -108,7 +106,6 @@ func (c *Conn) Serve(ctx context.Context, handler Handler) error {
 		}
 	}()
 	go c.giveUpAbandoned()
-	defer c.lanes.join(c)()
 	c.addWorker()
 	c.workers.Wait()
 	return c.err
@@ -147,7 +144,6 @@ func (c *Conn) enlist(r *Request) (retire func()) {
 
 func (c *Conn) work(r *Request) error {
 	for {
-		c.lanes.awaitEnd()
 		if err := r.receive(); err != nil {
 			return err
 		}
@@ -162,14 +158,11 @@ func (c *Conn) work(r *Request) error {
 		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+spare, maxIdleWorkers) {
 			return nil
 		}
-		if c.idle.Add(1); !c.hidden {
-			c.spin()
-		}
+		c.idle.Add(1)
 	}
 }
 
 func (c *Conn) dispatch(r *Request) {
-	c.lanes.note(r.Pid)
 	if r.Op() != Write {
 		r.arriving.Store(0)
 	}

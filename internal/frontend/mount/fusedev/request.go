@@ -27,7 +27,6 @@ type Request struct {
 	buf      []byte // in the inbox
 	space    *[MaxIO]byte
 	out      reply
-	lane     *lane // or nil
 	replayed bool
 	retire   func() // of one that is replayed
 
@@ -185,9 +184,6 @@ func (r *Request) answer(status int32, body []byte) {
 }
 
 func (r *Request) setHeader(status int32, body []byte) {
-	if r.lane != nil {
-		r.lane.holding.Store(0)
-	}
 	r.out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out.OutHeader)) + uint32(len(body)), Status: status, Unique: r.Unique}
 }
 
