@@ -397,14 +397,14 @@ func racePaths(a, b folder, faults ...func()) (stale int64) {
 	)
 	steps := perFault * len(faults)
 	for step := range steps + 1 {
-		a.mkdirs(fmt.Sprint(step, "/old"))
+		a.mkdirs(fmt.Sprint(step, "/old", step))
 	}
 	for range 3 {
 		callers.Go(func() {
 			for ; !stop.Load(); time.Sleep(time.Millisecond) {
 				changed := int(done.Load())
 				for step := max(0, changed-perFault); step <= min(steps, changed+perFault); step++ {
-					file, old := unix.Access(b.path(fmt.Sprint(step, "/file")), unix.F_OK), unix.Access(b.path(fmt.Sprint(step, "/old")), unix.F_OK)
+					file, old := unix.Access(b.path(fmt.Sprint(step, "/file")), unix.F_OK), unix.Access(b.path(fmt.Sprint(step, "/old", step)), unix.F_OK)
 					if step < changed && (file != nil || !errors.Is(old, unix.ENOENT)) || step > int(done.Load()) && (!errors.Is(file, unix.ENOENT) || old != nil) {
 						wrong.Add(1)
 					}
@@ -417,12 +417,12 @@ func racePaths(a, b folder, faults ...func()) (stale int64) {
 	for _, fault := range faults {
 		last := fmt.Sprint(done.Load() + perFault - 1)
 		b.missUntilKept(last + "/probe")
-		b.statUntilLasting(last + "/old")
+		b.statUntilLasting(last + "/old" + last)
 		var faulting sync.WaitGroup
 		faulting.Go(fault)
 		for range perFault {
 			dir := fmt.Sprint(done.Load())
-			must(a.t, errors.Join(a.create(dir+"/file", 0), a.rename(dir+"/old", dir+"/new")))
+			must(a.t, errors.Join(a.create(dir+"/file", 0), a.rename(dir+"/old"+dir, dir+"/new")))
 			done.Add(1)
 		}
 		faulting.Wait()
