@@ -22,3 +22,18 @@ A flush below 65% also leaves out the last 5 s of writes, or the younger half of
 So the size that is worth a flush now falls smoothly, from 8 MiB at 30% of a journal to 1 MiB at 45%. Shards fall due one by one, and the journal levels off below the half at which it slows writers. That costs more PUTs only where journals are small for their shards.
 
 A large PUT is no longer hedged while calls are late. Nor is it while others are under way, unless one that began later has ended promptly. That tells a stuck PUT from a full link with no estimate of the link.
+
+## What it gave
+
+Twelve Go clients ran five tasks a second, with frames of 1 MB, through 3 to 12 to 3 nodes. Links had 25 MB/s and journals 512 MiB. All had six cores of a machine that other work kept very busy. Each steady window had about 215 tasks, so its p99 is its third slowest.
+
+| | Steady p99, s | Longest call, s | Bytes sent to the bucket, over those left in it |
+| --- | --- | --- | --- |
+| 0.5.0 | 7.5; 8.7 | 1.5; 1.6 | 1.04; 1.03 |
+| 57720707, just before | 5.6 | 1.4 | |
+| The pace and the hedging alone | 5.8 | 1.4 | |
+| With the falling size too | 1.4; 1.8; 1.9 | 0.6; 0.9; 0.8 | 1.04; 1.03 |
+
+The store counts the bytes, and probably misses a hedge that was cut short. So that column does not show what the hedging gains. The steady phase made 315 PUTs, against 262. We did not run the falling size without the pace.
+
+Where links have no limit, no gain shows. On a machine of 32 cores with full-size frames, the steady p99 was 14.5 s against 16.0 for 0.5.0, whose host was far busier. It was set by starting programs, and not by frames.

@@ -12,7 +12,7 @@ A drain by command of a third of the nodes or more now has three stages, which t
 | Stage | What happens | It ends |
 | --- | --- | --- |
 | Preparing | Each node that stays copies the indexes and hot blocks of the shards that it owned before. Leavers push the chunks that readers have come back to, and begin to flush all that is 10 s old. | when all report that they are done, or after 45 s |
-| Moving | Every 2 s, each node that stays takes up to eight shards. One whose commits are late sits out for up to 8 s. | when no leaver has a shard |
+| Moving | Every 2 s, each node that stays takes up to eight shards for each 100 of its share. One whose commits are late sits out for up to 8 s. | when no leaver has a shard |
 | Lending | Leavers answer reads and lend chunks and blocks. In each second a fifth of them may go, so their connections close gradually. | for a leaver, once its use has fallen to a fifth; or after 20 s, if the drain began 50 s ago |
 
 The stages give no authority. Each only delays a step that an ordinary drain takes at once, so the planner may end them at any moment, and a wrong stage costs only time.
@@ -34,3 +34,26 @@ The autoscaler's `--drain-ahead` is off, because a schedule promises its nodes u
 ## A wrong guess
 
 We first let only the affected node hurry when it failed or got a signal. But its volume holds replicas of the other leavers' shards, which get new ones only by their handoffs. A node with 30 s of notice would have waited for the last wave.
+
+## Growing in waves
+
+In a full-size run of 57720707, light tasks were slowest in the 6 s in which 918 shards moved, in about 47 epochs, while the new nodes also loaded the hot lists. So a busy cluster that has at least doubled now moves its shards in a wave each 2 s,
+and a node's loading stands still while shards move, for up to 45 s. If the commits of all the giving nodes are late, they get relief at once. Growing from 6 to 60 nodes took 31 s, against 12. Neither change has been shown to lower a ratio.
+
+## What it gave
+
+The ratios are to the same run's steady p99. The worst 30 s are in brackets. Every gate held.
+
+| Run | Steady p99, s | Growing | Shrinking | The shrink took, s | Longest call, s |
+| --- | --- | --- | --- | --- | --- |
+| [Thin links](pacing-flushes.md#what-it-gave), before the growth had waves | 1.42 | 0.80 | 0.93 | about 115 | 0.62 |
+| Thin links | 1.76 | 1.35 (1.76) | 0.99 (1.23) | 64 | 0.89 |
+| Thin links | 1.86 | 1.02 (1.26) | 1.19 (1.50) | | 0.76 |
+| 6 to 60 to 6, flat | 14.45 | 1.02 (1.02) | 0.53 (0.61) | 100 | 0.29 |
+| The same on 0.5.0, with a far busier host | 15.98 | 0.65 | 0.51 | 11 | 0.38 |
+
+The last two had 32 cores, disks in memory, eight mounts and four tasks a second with full-size frames. **None of this shows the goal of 1.2.** The windows have 110 to 720 tasks, and the thin runs shared their cores with other work.
+In the flat run, starting a program took over 10 s at about 19, 43 and 67 s, with no slow call. That set the steady p99, so its ratios flatter. We did not trace it. The shrink's median was 3.06 s against 2.98, and its slowest tasks came as the leavers went.
+
+The simulator struck 272 shrinks with faults: 92 in their first stage, 52 in the second, 126 in the third, and two in seeds that failed. No seed gave a wrong answer.
+In those two, 710591 and 712250, the last audit outlasted its two minutes. Both have 18 nodes and snapshots, and their loads ran longer for this storm. The audit reads one file after another from the bucket, so it grows with the load. We have left the seeds and the limit as they are.

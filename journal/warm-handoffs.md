@@ -20,8 +20,17 @@ A day node has memory for only about 9 MB of each shard, so neither is enough al
 
 Neither needs a lease. A block never changes, and its checksum covers its id. A drain that has a deadline skips the copy.
 
+Two of four shards had 5 million files, and a client looked up 4,000 of those files 600 times a second. Three nodes of six were drained, which moved three shards and took the lenders away within 4 s. The bucket took 400 to 500 ms, so that its waits stood out on a busy machine. Each row is one run.
+
+| | Look-ups that waited for the bucket, of the first 6,000 | Of all 30,000 | p99 of the first 10 s | GETs |
+| --- | --- | --- | --- | --- |
+| Before | 1,033 | 1,099 | 1,313 ms | 1,379 |
+| After | 26 | 43 | 6.4 ms | 157 |
+
 ## A client's first connection
 
 Each node had its own random key for TLS tickets, so a client made a full handshake with every new node. The key now comes from the node's credential, and a client offers a new node its latest ticket from any other.
 Only a holder of that same credential can read the ticket, so the certificate that the client remembers is the true one. Both ends still check revocations at each connection, and still exchange fresh keys.
 Nodes with credentials of their own get no gain and no loss. A key in the configuration would have covered them too, but then whoever reads the bucket could forge any client's ticket.
+
+`BenchmarkFirstConnection` took 0.98 ms for both ends together, against 1.55, and an earlier run on a busier machine 1.27 against 1.47. Over half of what is left is the exchange of keys. No round trip is saved, and the effect on a growth was not measured.
