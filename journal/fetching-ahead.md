@@ -63,6 +63,7 @@ So a job that picks a few siblings at random pays up to 8% more requests, and ga
 ## What stands in the way
 
 A trace of the import shows about 45 waits, of 4.7 s in all. A quarter of that is the link's time for large libraries. The rest are first files of a kind in a folder, and libraries that other libraries name.
+The aim was 8 s, and the best runs took 8.2 to 8.9. Half as many bytes on their way changed nothing, and half the credit took 9.2 s for 241 MB.
 Only a record of an earlier start, or reading a library's list of what it needs, could foresee those.
 
 A folder that is being written to loses its listing with each new name, and the scout lists a folder once a minute at most. So each new frame there costs a far reader one round trip.
