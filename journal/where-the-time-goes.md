@@ -35,7 +35,7 @@ It falls short of full size in three ways. The tree has 25,000 small files, not 
 | Six nodes, tasks back to back | 11 to 12 tasks/s | 25: a node must send 71 MB for a task | 2.1 | | a write 17 ms, 95 ms | Day nodes 49% computing, at 63% of their links, sending 91 MB for a task | A bare round trip between day nodes rose to 7.8 ms, so the tunnels were queueing |
 | Sixty nodes, back to back | 16 tasks/s | 80: 200 mounts over a task's limit | 4.9 | 11.9, 12.1, 12.1 s to grow | a write 9.5 ms, 89 ms | Night machines 65% computing, day nodes 28% | Three nodes and a tunnel share a night machine's 4 cores |
 
-The light tasks of Go clients had a steady p99 of 0.98 s, and gave 1.84 times that growing and 1.58 shrinking. 12% of the bytes read crossed a zone. Nodes stored 1.24 times the bytes that the mounts wrote.
+The light tasks of Go clients had a steady p99 of 0.98 s, and gave 1.84 times that growing and 1.58 shrinking. 12% of the bytes read crossed a zone. Nodes stored 1.24 times the bytes of the mounts' frames. We first took that for waste, but the artists' textures and the light tasks' frames add 0.19.
 
 ## What it says
 
@@ -50,6 +50,46 @@ An owner in the writer's zone makes one hop short in a real region, but these ma
 **Bursts of flushes hurt the journals.** A day node stored between 0 and 250 MB in a second, and what it stores also goes to its cache, on the journal's disk. The disks wrote 134 MB/s for about 60 of journal. One day node's syncs took 150 to 350 ms whenever its disk passed about 250 MB/s,
 and it was twice taken out of service, which doubled every write's time. Its disk was the slower one, since another took 640 MB/s without harm. One night node was taken out too, while it loaded its cache.
 
-## The question for a second run
+## The second table, on d488d496
 
-With one sync, kept names, paced flushes and prepared shrinks, what do whole tasks gain beside 8371325a on the same machines, and where does the time go then? One machine shares one disk among all journals, so it cannot say.
+**The question.** With one sync, kept names, paced flushes and prepared shrinks, what do whole tasks gain beside 8371325a on the same machines, and where does the time go then? One machine shares one disk among all journals, so it cannot say.
+
+This had new machines in the same layout, whole tasks, and 20 Go clients in a process. Bare TCP let a day node send 406 MB/s. Release 0.5.0 ran first, and then the new code, **once each, through one resize,** at 6 tasks a second. Every gate held in both.
+The hosts were busy: they took 5 to 12% of the processors on average, and up to 61% of one machine's. So each release has two steady windows here.
+
+| | 8371325a, steady | 8371325a, after the shrink | d488d496, steady | d488d496, after the shrink |
+| --- | --- | --- | --- | --- |
+| Tasks | 1,103 | 676 | 1,163 | 468 |
+| A task's mean wait, s | 10.8 | 8.2 | 7.4 | 8.7 |
+| Its limit, s | 3.4 | 3.0 | 3.1 | 3.7 |
+| **The wait over the limit** | **3.1** | **2.8** | **2.4** | **2.4** |
+| Median and p99, s | 7.6, 43.7 | 6.6, 22.5 | 5.8, 21.8 | 7.1, 24.5 |
+| A write: mean, median, p99, ms | 8.2, 7.0, 70 | 6.1, 5.2, 25 | 5.3, 4.7, 22 | 6.3, 5.8, 24 |
+| A bare round trip and sync, ms | 3.1 | 2.8 | 2.8 | 3.4 |
+| **A write over its limit** | **2.6** | **2.2** | **1.9** | **1.9** |
+| Look-ups that reach a mount in a task | 5,632 | 5,716 | 2,234 | 2,230 |
+| CPU-seconds of a task: mounts, nodes | 2.6, 1.8 | 2.5, 1.8 | 2.5, 1.6 | 2.7, 1.7 |
+| Day nodes: computing, disks busy | 43%, 48% | 43%, 49% | 42%, 37% | 40%, 39% |
+| Workers computing | 23% | 22% | 23% | 23% |
+| Bytes read across zones | 8.7% | 6.2% | 1.3% | 2.1% |
+
+The limit here counts 256 tiles. Against the limit of its own minutes, a task gained about a sixth to a quarter. We cannot credit the halved p99 to the code, since 0.5.0's second window had the same. What disturbed its first was not traced.
+
+| | 8371325a | d488d496 | the limit | half, 90% and the last of the machines | the machines were | the last were last because |
+| --- | --- | --- | --- | --- | --- | --- |
+| Growing took, s | 31, and 50 more of relieving nodes | 47 | 12 | 45, 46, 47 s | night machines 49% computing | Greetings take 13 s, and the shards then move in waves on purpose |
+| Shrinking took, s | 11 | 104 | 3, for 6 GB unflushed | 87, 89, 89 s | day nodes 37% computing, night machines 26% | It prepares and moves in waves on purpose |
+| Mounts' p99 growing, s | 25 to 26 | 31 to 33: **1.4 to 1.5 times steady** | | | | 4 of the 6 slowest ran on one worker that lost 48% of its processors. Without it, 1.22 |
+| Mounts' p99 shrinking, s | 26.7 | 31.5: **1.44 times steady,** and 1.84 in the worst 30 s | | | | 5 of the 9 slowest ran on that worker. Without it, 1.26, while bare round trips were 1.27 times as long |
+| Go clients' p99: steady, growing, shrinking, s | 1.43, 2.6, 2.1 | 0.81, 1.1, 3.0 | | | | In the shrink, all but two of the tasks over 1.8 s ran on one machine that lost 61%. Without it, 1.15 s |
+| A handoff's pause: p99 and worst, ms | 400, 1,200 | 84, 187 | | | | |
+| The longest call of a mount, s | 2.2 | 0.96 | | | | |
+
+**So this run does not show that a resize costs less.** Beside its calm window, 0.5.0 gave 1.1 to 1.2 times, which is no worse than the new code without its starved worker. The longest calls are less than half as long, handoffs' pauses a fifth, and the GETs a third as many.
+No day node was taken out of service, where 0.5.0 lost one before the run and one at its end. Two night nodes were, on a machine that lost half of its processors.
+
+## What stands in the way
+
+- **Two round trips for each write.** Writes are still 71% of the mounts' time, and the slowest 1% of tasks are still all frames in 8 KiB pieces. A write now takes 4.7 ms where two bare round trips and a sync take 5.5, since a replica answers the writer itself. That leaves nothing to gain here but the owner's hop.
+- **Reads and opens on the worker.** They are 24% of the mounts' time: 2,476 reads and 828 opens in a task. Kept names removed 60% of the look-ups, but those were the cheapest requests, and the mounts' CPU hardly fell.
+- **The hosts' noise is as large as the effect of a resize.** To tell 1.1 from 1.3 here needs many resizes pooled, with the releases in turns, or hosts that steal nothing.
