@@ -71,6 +71,17 @@ Batching the acknowledgments of reported records was not built either. An earlie
 - **A write of 128 KiB takes the lease at once.** In an earlier trial that gained 11% on a frame of 16 MiB.
 - **A saved run leaves its memory to the next.** Getting new pages and punching them out had taken 36% of such a mount's CPU.
 
+## All together
+**The goals for a lone write are missed.** They were 2.5 times the floor flat and 1.45 zoned, at 0.4 of 0.5.0's CPU. Clusters of three nodes took turns on five cores of a machine with a load near 100, so trust only the ratios. Each cell has three runs.
+
+| Against 0.5.0, flat | Median time | CPU of nodes and mounts |
+| --- | --- | --- |
+| A lone write of 4 KiB | 0.64, 0.56, 0.68 | 0.69, 0.72, 0.82 |
+| 32 writers of 4 KiB | 0.87, 0.78, 0.88 | 0.92, 0.88, 0.89 |
+| A lone write of 400 KB | 0.72, 0.81, 1.00 | 0.95, 0.97, 1.12 |
+
+There `shoal bench lone` gave 4.0 to 5.4 times a floor that itself moved between 165 and 481 µs, and 0.5.0 gave 4.4 to 5.8. One zoned run on the quiet machine gave 1.67. The changes to saving on close have not been timed.
+
 ## What stands in the way
 A lone write wakes eight sleeping threads in a row, at 25 to 75 µs each in a virtual machine, and its three syncs share one disk, where they take twice as long as one. With journals in memory it still takes 713 µs.
 The nodes' profile is flat: syncs take 21%, sending 15%, the scheduler 12%, receiving 8% and building the record 6%. Only spinning removes the wake-ups, and in a prototype that took 2.7 times the CPU.

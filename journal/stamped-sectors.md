@@ -31,6 +31,8 @@ Records and indexes are laid out as before, in offsets that do not count the sta
 J13's tests pass unchanged. `volume.TestNoDamageJustAfterAStampedWriteLosesItUnseen` cuts the power at each of 60 answers, harms the last write in seven ways, and fails without either rule.
 `TestNoCrashMakesStampsClaimALoss` and `TestNoCrashWhileStampedFilesComeAndGoIsALoss` show that plain crashes raise no alarm, as does every seed of the simulators.
 
+Sweeps found nothing: 9,000 power cuts and 25,200 injuries of one volume in 60 new seeds, 1,500 seeds of the journal's random faults, each with and without receipts, and 144 new seeds of the whole cluster. The aim for those was 3,000.
+
 ## What it gains
 Two clusters of three nodes took turns on five cores of a busy machine, flat, with one disk.
 
