@@ -55,6 +55,43 @@ So a **lasting name** is a busy one whose timeout never runs out, and the vouche
 
 A name lasts from its third look-up. The whole suite found one wrong answer in the first form: `access` called an immutable folder writable, since that call is judged at its look-up. Such folders, and all under a squashed root, get no lasting name.
 
+## Pauses and suspends
+The kernel's timeouts count ticks, and leases count the boot clock. A gate that is open when the two part stays open too long. Folders' attributes always had this weakness, and absent names now share it.
+
+**A pause.** A guest with Linux 6.12 and 250 ticks a second asked for one absent name without a break. Its emulator was stopped for 5 s, while another mount made the name. The guest then went on missing it in five of nine pauses, for 0.6 to 5.7 ms.
+That is until its next tick or two, which bring the count up to date. So this is a new wrong answer in a case that 0.5.0 got right, and `--ask-names` is there for it. Only a hook in the kernel that read the boot clock could close it, and none was tried.
+
+**A suspend.** The mount has `systemd-logind` delay each suspend until it has dropped all timeouts, and gives none until that is over (`RuleShutBeforeSuspend`). One that cannot reach it keeps no names, unless its kernel cannot suspend.
+In the same guest, a program made 707 calls in 4 s once the suspend had been announced, against 64,000 or more before. So the gates were shut. The guest never woke from a real suspend, so the time after one was not measured.
+A write to `/sys/power/state` passes systemd by, and leaves what is left of a second. A call that waits for a FUSE server makes the kernel give a suspend up after 20 s, which the guest did whenever its program kept asking.
+
+## Races
+A script had four stopped and starved readers check seven kinds of change on two mounts, for 50 s with each kind of fault. Each run had six faults.
+
+| Fault of the readers' mount | Checks | Wrong | Longest change |
+| --- | --- | --- | --- |
+| Both processes frozen for 4.5 s | 187,242 | 0 | 2.6 s |
+| Cut off for 4.5 s | 361,556 | 0 | 1.8 s |
+| A crash | 477,394 | 0 | 0.1 s |
+| A planned restart | 656,767 | 0 | 0.3 s |
+
+`TestKeptNamesStayRightThroughFreezesCrashesAndRestarts` is a shorter form. It fails without `RuleGate`, `RuleInheritNames` or `RuleEndLastingName`. The other rules matter only at moments that a race seldom meets, so their tests stage those.
+
+## What it gains
+A warm failed look-up sends no request, and takes 2.5 µs against 84. A `stat` sends two where it sent up to four. [The table of lanes](lanes.md#three-trials) has the other calls, which gain little.
+
+Render night ran on 0.5.0 and on this at the same time, on the same four cores of a crowded machine. It had one task a second, frames of 1 to 2 MB and 15,000 failed look-ups, for 20 s. The new program also has this release's work on reads and writes.
+
+| | 0.5.0 | with kept names |
+| --- | --- | --- |
+| The mounts' processor time for a task, ms | 368, 407, 518 | 168, 198, 202 |
+| A task's start, median, ms | 574, 632, 687 | 127, 152, 124 |
+| The slowest start, ms | 832, 805, 1,268 | 162, 197, 151 |
+| `job-starts`, tasks a second | 8.6, 10.5 | 9.5, 10.8 |
+| Its p99, s | 2.14, 1.71 | 1.88, 1.60 |
+
+`job-starts` was meant to double, and did not. It misses only 633 names, and opens over 800 files at eight requests each. With render night's usual number of misses, a task's processor time likewise fell by less than the noise.
+
 ## Who keeps no names
 A user's mount cannot open handles, and some containers refuse real-time priority. Those give programs timeouts as before. So does a mount from its first sight of Samba or Ganesha, whose steps it must see, or of a caller outside its PID namespace.
 A planned restart ends all kept names first, so that the way back to 0.5.0 is safe. A crash restarts the same program. Only a keeper's death under systemd, just after an older program has been installed, could leave names to a program that knows of none.
