@@ -80,7 +80,8 @@ Batching the acknowledgments of reported records was not built either. An earlie
 | 32 writers of 4 KiB | 0.87, 0.78, 0.88 | 0.92, 0.88, 0.89 |
 | A lone write of 400 KB | 0.72, 0.81, 1.00 | 0.95, 0.97, 1.12 |
 
-There `shoal bench lone` gave 4.0 to 5.4 times a floor that itself moved between 165 and 481 µs, and 0.5.0 gave 4.4 to 5.8. One zoned run on the quiet machine gave 1.67. The changes to saving on close have not been timed.
+There `shoal bench lone` gave 4.0 to 5.4 times a floor that itself moved between 165 and 481 µs, and 0.5.0 gave 4.4 to 5.8. One zoned run on the quiet machine gave 1.67.
+On the same five cores, `cp` of 256 MiB gave 159 to 170 MiB/s with `--save-on-close` and 75 to 95 without, where MooseFS gave 313 to 326. The goals were to be level, and to reach 0.7. The changes to saving on close were not timed one by one.
 
 ## What stands in the way
 A lone write wakes eight sleeping threads in a row, at 25 to 75 µs each in a virtual machine, and its three syncs share one disk, where they take twice as long as one. With journals in memory it still takes 713 µs.
