@@ -34,7 +34,7 @@ type maker struct {
 	// That holds for a lock too, since whoever asks about locks reads the latest state, and waits until that is visible.
 	// It is not set for a change in the background, which is not worth three more messages.
 	alone bool
-	// early is set once the replicas have been asked to answer.
+	// early is set if a client may learn of the record before the owner hears of its commit.
 	early bool
 	// confirmed is as in commit.Pipeline.TakeTurn.
 	confirmed bool
@@ -56,7 +56,8 @@ func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
 	}
 	o := m.owner
 	m.renewal = m.renew(r, t)
-	if m.early = m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r); m.early {
+	early := m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r)
+	if m.early = r.MayBeEarly(); early {
 		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal, Unaudited: m.unaudited}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
 	}

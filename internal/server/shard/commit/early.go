@@ -20,18 +20,51 @@ var (
 	RuleAwaitEarly          = rule.Declare("a read waits for the changes that may have been answered early")
 )
 
+// mostMadeEarly bounds the work of one MarkEarly.
+const mostMadeEarly = 16
+
 // MarkEarly makes a record early if it needs only its commit, and reports whether it has. It also refuses while a read
 // waits for one of the record's keys, or a steady writer would keep that read waiting, and for contendedFor afterwards.
 // Only a Proposal's Answer calls it.
+//
+// The hidden records beneath become early with it, if they have only been refused for reasons that have passed. Changes to a
+// busy folder always overlap, so one revocation there would otherwise keep all later ones from being early.
 func (p *Pipeline) MarkEarly(r *Record) bool {
-	switch {
-	case r.recall != nil && RuleEarlyRevokesNothing.Kept():
-	case r.BuildsOn(func(beneath *Record) bool { return !beneath.early }) && RuleEarlyOnEarly.Kept():
-	case slices.ContainsFunc(r.outdated, func(key fsop.Key) bool { return p.pending.awaited[key] > 0 || r.logged < *p.pending.contended(key) }):
-	default:
-		r.early = true
+	if r.recall != nil && RuleEarlyRevokesNothing.Kept() {
+		return false
 	}
-	return r.early
+	r.mayBeEarly = r.Announces.Ino == 0 // A lease on a size can be granted while the record is hidden.
+	isContended := func(key fsop.Key) bool { return p.pending.awaited[key] > 0 || r.logged < *p.pending.contended(key) }
+	chain := append(make([]*Record, 0, mostMadeEarly), r)
+	for i := 0; i < len(chain); i++ {
+		if slices.ContainsFunc(chain[i].outdated, isContended) {
+			return false
+		}
+		for _, beneath := range chain[i].after {
+			if beneath.shown || beneath.early || slices.Contains(chain, beneath) || !RuleEarlyOnEarly.Kept() {
+				continue
+			} else if !beneath.mayBeEarly || len(chain) == mostMadeEarly {
+				return false
+			}
+			chain = append(chain, beneath)
+		}
+	}
+	for _, record := range chain {
+		p.pending.markEarly(record)
+	}
+	return true
+}
+
+// MayBeEarly reports whether a record is early, or can still become so. The caller holds the lock.
+func (r *Record) MayBeEarly() bool { return r.early || r.mayBeEarly }
+
+func (s *pendingSet) markEarly(r *Record) {
+	r.early = true
+	for _, key := range r.outdated {
+		if newest := s.early[key]; newest == nil || newest.pos < r.pos {
+			s.early[key] = r
+		}
+	}
 }
 
 // MarkUnseen is the Answer of a record that changes only what later changes read, unless it outdates a key. No read can

@@ -1,6 +1,7 @@
 package commit_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -53,6 +54,41 @@ func TestAChangeIsEarlyOverAnUnseenRecordOnlyIfThatHidesNothing(t *testing.T) {
 			for _, outcome := range outcomes {
 				r.must(<-outcome)
 			}
+		})
+	}
+}
+
+func TestALateRecordKeepsOnlyThoseThatOverlapItFromBeingEarly(t *testing.T) {
+	for _, resizes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 1)
+			var file ident.Ino
+			r.must(r.Update(r.ctx, func(t *namespace.Txn) error {
+				attr, err := r.change(t, creation("file"))
+				file = attr.Ino
+				return err
+			}))
+			r.log.automatic.Store(false)
+			var early []bool
+			mark := func(record *commit.Record, _ *namespace.Txn) {
+				if resizes {
+					record.Announces.Ino = file
+				}
+				early = append(early, r.MarkEarly(record))
+			}
+			stage := func(answer func(*commit.Record, *namespace.Txn)) <-chan error {
+				defer synctest.Wait()
+				return r.begin(&commit.Proposal{Build: r.increment(file), Answer: answer})
+			}
+			first, second := stage(nil), stage(mark)
+			r.log.commit(r.log.Last() - 1)
+			r.must(<-first)
+			third := stage(mark)
+			if early[0] || early[1] == resizes {
+				t.Errorf("with a size to announce: %v, the record over a late one, and the next, are early: %v", resizes, early)
+			}
+			r.log.commit(r.log.Last())
+			r.must(errors.Join(<-second, <-third))
 		})
 	}
 }

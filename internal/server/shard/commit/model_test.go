@@ -30,6 +30,7 @@ type modelRecord struct {
 	name        string
 	logged      time.Time
 	confirmedAt time.Time
+	offered     bool // to MarkEarly
 	early       bool
 }
 
@@ -134,11 +135,8 @@ func (m *model) write() {
 	proposal := &commit.Proposal{Exempt: m.oneIn(5), Build: func(t *namespace.Txn) error { m.staging = record; return build(t) }}
 	if record.name == "" && m.oneIn(2) {
 		proposal.Answer = func(r *commit.Record, _ *namespace.Txn) {
-			if record.early = m.MarkEarly(r); record.early {
-				m.reached["a record was early"]++
-				if m.isHidden(record.subject, func(other *modelRecord) bool { return !other.early }) || record.confirmedAt.After(time.Now()) {
-					m.faultf("early record %d needs more than its commit", record.pos)
-				}
+			if record.offered = true; m.MarkEarly(r) {
+				m.noteEarly(record)
 			}
 		}
 	}
@@ -155,6 +153,19 @@ func (m *model) write() {
 			m.faultf("record %d is acknowledged with %v while it is not visible", record.pos, err)
 		}
 	})
+}
+
+// noteEarly makes a record early, and all beneath it. From now on no read may pass any of them.
+func (m *model) noteEarly(record *modelRecord) {
+	m.reached["a record was early"]++
+	for _, hidden := range m.hidden[record.subject] {
+		if !hidden.offered || hidden.confirmedAt.After(hidden.logged) {
+			m.faultf("early record %d needs more than its commit", record.pos)
+		} else if !hidden.early && hidden != record {
+			m.reached["a record became early later"]++
+		}
+		hidden.early = true
+	}
 }
 
 // check runs a request, and notes its failure.
@@ -361,7 +372,8 @@ func TestThePipelineMatchesItsModel(t *testing.T) {
 	}
 	t.Log(reached)
 	for _, path := range []string{
-		"a record passed an older one", "a record was early", "an export had only changes: true", "an export had only changes: false",
+		"a record passed an older one", "a record was early", "a record became early later",
+		"an export had only changes: true", "an export had only changes: false",
 		"a read met a *tier.Cold", "a read met a *commit.EarlyError", "a read met a *commit.overdueError",
 	} {
 		if reached[path] == 0 {

@@ -30,6 +30,8 @@ type Record struct {
 	after     []*Record // They were pending when this record read or overwrote their keys.
 	early     bool
 	onPublish func()
+	// mayBeEarly is set if it needs only its commit and the records beneath it, and readers can be made to wait for it.
+	mayBeEarly bool
 	// later is the callback of SettleLater. Whoever takes it out sees the record to its end, and needs no lock for that.
 	later atomic.Pointer[func(error)]
 	// visible is made by the first who waits for the record, and is closed when shown is set.
@@ -115,9 +117,7 @@ func (s *pendingSet) hide(r *Record, key string, before, after []byte) {
 func (s *pendingSet) add(r *Record) {
 	s.records = append(s.records, r)
 	for _, key := range r.outdated {
-		if s.outdated[key]++; r.early {
-			s.early[key] = r
-		}
+		s.outdated[key]++
 	}
 }
 
