@@ -102,3 +102,5 @@ once two agree, after one round trip between zones and a sync. Until the owner h
 A client surrenders its own leases for the length of its change, and the answer renews them with the change applied (`frontend/fsclient/surrender.go`).
 So a client that is alone in a folder sends one request for each create, write, `chmod`, rename or unlink, and none between them. A long run of writes goes without renewals.
 While commits spend nearly all their time in queues, only the owner answers.
+
+A transaction's decision can be early too, and so can a record that builds on late ones which need only their commits. [Transactions under a folder's lock](spread-files.md) has both.

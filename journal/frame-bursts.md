@@ -84,3 +84,5 @@ their client has been making only small files there, or is alone there and close
 the alternatives, and the cases that this misjudges.
 
 A client that has lately written a file of 4 MiB or more has its next files born on another node, if the folder's node commits much more slowly than most.
+
+The forecast now goes by the mean size of the files with each suffix, [for these reasons](spread-files.md).

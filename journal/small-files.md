@@ -32,3 +32,8 @@ A mount that crashes now has more closes untold, so its successor tells of each 
 
 Each reply says whether the audit log is off, and while it is on every call goes to the owner. `TestWhatAClientTakesForAChangeOfNothingIsOne` holds the client's test against the owner's rules.
 Linux 6.13 and later give a finer time once somebody has looked at the old one. A mount cannot do that, since it does not see each `stat`.
+
+## Why the cached look-ups of `chmod -R` are slow
+
+They send no message, but half of their processor time is in `pushAccess`, by a profile. After a change of mode the mount cannot tell when the kernel has taken the reply. So the file's next look-up opens it through the mount itself,
+and makes two calls of `statx` to see the kernel's copy. That happens once for each `chmod`, so a second `chmod -R`, or one after `tar`, pays it for every file. It was left alone, since it keeps the kernel from checking permissions against an old mode.

@@ -58,3 +58,7 @@ Each of these was put into the product, alone, and then taken out.
 
 The cluster has one shard, so no row has a transaction. The mounts have no zone and no keeper. Messages between nodes are not counted.
 Work that a change puts off with a timer would escape its row, so such a change must make the test wait for it.
+
+## Across shards
+
+`counts_shards_test.go` has rows for a second shard. A try counts only if the random draw has put the inode there. Syncs are left out, since the slowest journal sometimes takes two of a transaction's four records together.
