@@ -63,6 +63,24 @@ An unlink takes 1.5 round trips alone, but took 3 to 4 in a tree that another mo
 Now the client notices that it is removing a tree (`fsclient/removals.go`). It lists with inodes, and the owner recalls the folder's names and inodes at the first removal. For 86 files in 16 folders the unlinks fell from 292 round trips to 213.
 The first unlink also cost the remover its listing, which no answer renews while another's lease on it is being revoked. Fetching it again at once gave 181, against a floor of 129.
 
+## Beside 0.5.0 and MooseFS
+
+These are three rounds on 32 cores, flat, with `--sync`, and with all the other changes of that hour. The machine waited 48, 483 and 348 processor-seconds for its host, so only the first round was fairly quiet.
+The first three rows have 500 files, and the next two Go's `net`. The burst is 4,000 frames, scaled down to 300 KB, from eight Go clients.
+
+| | MooseFS | 0.5.0 | This code |
+| --- | --- | --- | --- |
+| `tar x`, s | 2.64, 2.39, 2.60 | 8.75, 8.37, 7.38 | 3.71, 7.31, 6.47 |
+| `cp -r`, s | 3.13, 2.61, 2.85 | 5.59, 5.32, 4.70 | 3.65, 6.02, 3.98 |
+| `rm -r`, s | 0.35, 0.34, 0.40 | 2.36, 2.46, 2.16 | 1.42, 2.30, 1.66 |
+| `git clone`, s | 2.58, 2.07, 2.80 | 4.36, 4.81, 4.26 | 2.54, 4.17, 3.54 |
+| `rsync -a`, s | 3.66, 4.30, 4.15 | 7.75, 9.69, 8.14 | 4.89, 9.12, 6.67 |
+| `crowded-folder`, tasks/s | 1,012, 515, 476 | 560, 289, 353 | 751, 361, 443 |
+| `mixed-folder`, tasks/s | 414, 192, 223 | 130, 90, 117 | 291, 125, 211 |
+| The burst, MB/s | | 218, 193, 224 | 63, 184, 237 |
+
+The burst of 63 MB/s is not explained. It ran straight after the mixed load, on the same cluster. In two zoned rounds, a `mkdir` took 7.7 and 8.8 ms, and a bare create 5.4 and 5.6.
+
 ## What is left
 
 - A `mkdir` on another shard takes 3.5 round trips against a create's 1.5. A rename or unlink of a spread file is as slow.
