@@ -65,19 +65,23 @@ var costs = []costRow{
 	{"fresh frame, one read", cost{7, 2, 0, 0, frameBytes}, firstRead(frameBytes, frameBytes)},
 	{"fresh frame, reads of 32 KiB", cost{26, 3, 0, 0, frameBytes}, firstRead(frameBytes, 32*kib)},
 
-	// Repeated calls on another mount's file, two folders down, where the kernel caches as usual.
-	{"warm stat", cost{2, 0, 0, 0, 0}, warm((*scene).statAt)},
-	{"warm failed look-up", cost{0, 0, 0, 0, 0}, warm((*scene).miss)},
-	{"warm open, read, close", cost{6, 0, 0, 0, 0}, warm((*scene).readWhole)},
-
 	// These come last, since the owner purges unlinked files at a time of its own.
 	{"unlink", cost{4, 1, 1, 3, 0}, onOpenFile((*scene).unlink)},
 	{"long open, unlink", cost{4, 1, 1, 3, 0}, onLongOpenFile((*scene).unlink)},
 }
 
-func TestCommonCallsCostWhatTheTableSays(t *testing.T) {
+// warmCosts has repeated calls on another mount's file, two folders down, where the kernel caches as usual and keeps names.
+var warmCosts = []costRow{
+	{"warm stat", cost{2, 0, 0, 0, 0}, warm((*scene).statAt)},
+	{"warm failed look-up", cost{0, 0, 0, 0, 0}, warm((*scene).miss)},
+	{"warm open, read, close", cost{6, 0, 0, 0, 0}, warm((*scene).readWhole)},
+}
+
+func TestCommonCallsCostWhatTheTableSays(t *testing.T) { newMeter(t).checkCosts(costs) }
+
+func TestWarmCallsCostWhatTheTableSays(t *testing.T) {
 	needKeptNames(t)
-	newMeter(t).checkCosts(costs)
+	newMeter(t).checkCosts(warmCosts)
 }
 
 func (m *meter) checkCosts(rows []costRow) {
