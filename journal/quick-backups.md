@@ -1,5 +1,7 @@
 # A backup that reads only what has changed
 
+**This was built as ef053a0f, and then removed,** because it made two checks fewer, and one of them guards the last copy of a file. [The last section](#why-it-was-removed) says what a second try needs. The rest describes that commit.
+
 A backup with nothing changed took 96 s for 20 million files, beside 105 s for the first. That would be 7 hours for the target's tree. Each backup read every run, and extracted the whole snapshot as a restore would. That is how it knows which packs are needed, and that no chunk still needs the journal.
 
 ## Options
@@ -47,3 +49,12 @@ The trees were planted with empty files on four shards, so all their bytes are m
 
 The time no longer grows with the tree. The goal was a tenth of the first backup's, which 14 million files just miss, at 0.11. Eight of the ten seconds are some sixty requests in turn that every backup makes: the test of the target, the turn, the snapshot, the catalog and the snapshot's deletion. We left those alone, since their order is what keeps overlapping backups safe.
 What still grows is the two listings, at a request for each thousand packs. Changes that are scattered over old files make it read each run that they touch, up to three times, so a shard whose runs are mostly new is read whole.
+
+## Why it was removed
+
+We first accepted both gaps, as faults of the source that `fsck` finds. But a backup is there for the day on which the source has a fault. A reader, a model, planted the second one, by making a shard miscount the uses of a pack.
+The quick backup succeeded, a prune to one backup deleted the pack's last copy, and the restore failed. The whole extraction refuses that backup, and so the earlier one stays.
+
+That reader's cure was to read a shard whole if a pack that the vault holds has lost its row. It refused the planted fault, but 9 to 12 of 16 shards were then read whole in the test of ordinary changes, which allows 8. A working farm frees packs all day, so little would stay quick.
+
+Not tried: leave the backup quick, and have the prune do the whole extraction before it deletes a pack. The harm needs the prune, but the backup would still call itself whole when it is not.

@@ -39,7 +39,7 @@ type BackupOptions struct {
 	Target  bucket.Bucket
 	// Snapshot names the one to copy. Without it, the backup takes one of its own, and deletes that at the end.
 	Snapshot string
-	// Verify reads all metadata, reads back the objects that the target has already, and replaces any that are damaged. It is off because a
+	// Verify also reads back the objects that the target has already, and replaces any that are damaged. It is off because a
 	// repeat then reads the whole backup. Turn it on now and then, and after any doubt of the target. See journal/clones-and-backups.md.
 	Verify bool
 
@@ -169,15 +169,7 @@ func (o BackupOptions) copySnapshot(ctx context.Context, t *turn) (*catalog, err
 	defer router.Close()
 
 	source := &Source{bucket: readOnly{o.Cluster.Bucket}, snapshot: snapshot.Number, shards: make([]config.Checkpoint, len(tree.Shards))}
-	b := backup{
-		Plan:   Options{Source: source, Target: unarchived{o.Target}, Random: o.Random, Log: o.Log, Progress: o.Progress}.newPlan(),
-		router: router, client: o.Cluster.Client, turn: t, verify: o.Verify, lacking: make([]uint64, len(tree.Shards)),
-	}
-	if !o.Verify {
-		if b.last, err = t.vault.newest(ctx); err != nil {
-			return nil, err
-		}
-	}
+	b := backup{Options{Source: source, Target: unarchived{o.Target}, Random: o.Random, Log: o.Log, Progress: o.Progress}.newPlan(), router, o.Cluster.Client, t, o.Verify}
 	shards, running := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	for id := range ident.Shard(len(source.shards)) {
@@ -197,7 +189,7 @@ func (o BackupOptions) copySnapshot(ctx context.Context, t *turn) (*catalog, err
 	return &catalog{
 		Version: catalogVersion, Snapshot: snapshot.Number, Taken: time.Unix(0, snapshot.At), Shards: source.shards,
 		CacheID: tree.CacheID, Epoch: tree.Epoch, Unrepaired: tree.Unrepaired, Level: tree.Level, Schedule: tree.Snapshots.Schedule,
-		Policy: tree.Policy, Lacking: b.lacking,
+		Policy: tree.Policy,
 	}, nil
 }
 
@@ -208,9 +200,6 @@ type backup struct {
 	client *wire.Client
 	turn   *turn
 	verify bool
-	// last is the backup to build on, or nil.
-	last    *catalog
-	lacking []uint64 // as in the catalog
 }
 
 func (b backup) pin(ctx context.Context, id ident.Shard, flush bool) (*config.Checkpoint, error) {
@@ -234,7 +223,7 @@ func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoin
 		}
 		s := b.newShard(id)
 		s.checkpoint = *pinned
-		err = b.backUp(ctx, s, tries == 1)
+		err = b.backUp(ctx, s)
 		if err == nil || wire.Is(err, wire.BucketDenied) || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
 			return s.checkpoint, err
 		}
@@ -242,25 +231,13 @@ func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoin
 	}
 }
 
-// backUp reads all of the shard's metadata, unless it may build on the last backup, and can.
-func (b backup) backUp(ctx context.Context, s *shard, mayBuild bool) (err error) {
+func (b backup) backUp(ctx context.Context, s *shard) error {
 	var counted Progress
-	send := func(needs *inventory) error {
+	err := s.withInventory(ctx, func(needs *inventory) error {
 		counted = s.count(needs)
 		_, err := s.copyObjects(ctx, needs, b.send)
-		b.lacking[s.id] = needs.lackingAfter()
 		return err
-	}
-	var changes *inventory
-	if mayBuild {
-		changes, _ = b.inventoryOfChanges(ctx, s) // Any real fault is met again.
-	}
-	if changes != nil {
-		err = send(changes)
-	} else {
-		s.plan.advance(func(p *Progress) { p.ReadWhole++ })
-		err = s.withInventory(ctx, send)
-	}
+	})
 	if flaws := s.plan.takeFlaws(s.id); err == nil && len(flaws) > 0 {
 		err = fmt.Errorf("the file system's bucket is damaged, so no backup was made. `shoal fsck` names the files:\n%v", flaws)
 	}

@@ -55,9 +55,6 @@ type catalog struct {
 	Level             level.Level
 	Policy            config.Policy
 	Schedule          []config.Series
-	// Lacking has, for each shard, a digest of the packs that its checkpoint lists and that the vault lacked at the end, or zero.
-	// It only spares the next backup work.
-	Lacking []uint64
 	// Write is new in each PUT under keptPrefix, so that the ETag is too.
 	Write uint64
 
@@ -149,21 +146,16 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 	if err := v.mark(ctx, barKey, []byte("This prefix holds backups.\n")); err != nil {
 		return nil, err
 	}
+	names, err := v.backups(ctx)
+	if err != nil || len(names) == 0 {
+		return v, err
+	}
 	// Two copies of one stopped bucket go on to store different objects under the same keys.
-	last, err := v.newest(ctx)
-	if last != nil && !tree.Lineage().Includes(last.CacheID, last.Epoch) {
+	last, err := v.read(ctx, keptPrefix+names[len(names)-1])
+	if err == nil && !tree.Lineage().Includes(last.CacheID, last.Epoch) {
 		err = fmt.Errorf("the target holds backups of another copy of this file system, %s", cure)
 	}
 	return v, err
-}
-
-// newest returns nil if there is no backup.
-func (v *vault) newest(ctx context.Context) (*catalog, error) {
-	names, err := v.backups(ctx)
-	if err != nil || len(names) == 0 {
-		return nil, err
-	}
-	return v.read(ctx, keptPrefix+names[len(names)-1])
 }
 
 // names returns those of the catalogs under a prefix, oldest first.

@@ -1,7 +1,6 @@
 package tier
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,13 +14,12 @@ type Snapshot struct {
 	store   *Store
 	changes overlays
 	*manifest
-	whole *manifest // It is set in a result of Only.
 }
 
 // Snapshot needs the shard's lock, and takes constant time.
 func (s *Store) Snapshot() *Snapshot {
 	base := s.base.Load()
-	return &Snapshot{s, append(overlays{{entries: *s.active.entries.Copy()}}, base.frozen...), base.manifest, nil}
+	return &Snapshot{s, append(overlays{{entries: *s.active.entries.Copy()}}, base.frozen...), base.manifest}
 }
 
 // RunBytes returns the size of the snapshot's runs.
@@ -125,7 +123,7 @@ func (s *Snapshot) readWhole(ctx context.Context, r *run) (stored []byte, blocks
 
 // newest reports whether r is the run with which the last Write ended. No other run's seal is of any use.
 func (s *Snapshot) newest(r *run) bool {
-	for other := range cmp.Or(s.whole, s.manifest).runs {
+	for other := range s.runs {
 		if byAge(other.Object, r.Object) > 0 {
 			return false
 		}
