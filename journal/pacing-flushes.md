@@ -37,3 +37,8 @@ Twelve Go clients ran five tasks a second, with frames of 1 MB, through 3 to 12 
 The store counts the bytes, and probably misses a hedge that was cut short. So that column does not show what the hedging gains. The steady phase made 315 PUTs, against 262. We did not run the falling size without the pace.
 
 Where links have no limit, no gain shows. On a machine of 32 cores with full-size frames, the steady p99 was 14.5 s against 16.0 for 0.5.0, whose host was far busier. It was set by starting programs, and not by frames.
+
+## The checkpoint that gave way
+
+`TestWritersDoNotWaitBehindACrowdOfSmallFlushes` failed once by chance, and then in 5 of 24 runs of the commit before the pace. A small flush gives way in a throttled bucket, and small meant few dirty bytes.
+But a large flush has none left once its pack is stored, so the checkpoint that was to free the journal queued behind the whole crowd. Bytes that are flushed and not yet trimmed now count too. The longest of 60 runs took 15 s, against 60.

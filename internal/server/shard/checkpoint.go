@@ -87,6 +87,9 @@ func (o flusher) commitCheckpoint(ctx context.Context, mode freeing) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if mode == freeUnneeded {
+		o.tiering.retired = 0
+	}
 	if mode == freeUnneeded && emptied > 0 && o.tiering.keepers == 0 {
 		o.tiering.unneeded = append(o.tiering.unneeded, o.emptied[:emptied]...)
 		if o.emptied = slices.Delete(o.emptied, 0, emptied); len(o.tiering.unneeded) == emptied {

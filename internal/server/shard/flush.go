@@ -65,10 +65,13 @@ func (o flusher) flushRound(ctx context.Context, through, spareAfter ident.Pos) 
 	var left flushpolicy.Spared
 	for left.Through < r.reached {
 		var batch flushpolicy.Spared
+		var retired int64
 		err := o.record(ctx, func(t *namespace.Txn) (err error) {
+			dirty := t.Summary.DirtyBytes
 			batch.Through, batch.Bytes, err = t.RetirePatches(left.Through, r.reached, r.spared)
+			retired = dirty - t.Summary.DirtyBytes
 			return err
-		}, nil)
+		}, func() { o.tiering.retired += retired })
 		if err != nil {
 			return err
 		}

@@ -70,6 +70,8 @@ type tiering struct {
 	// The owner's mu guards the rest.
 	spared  flushpolicy.Spared
 	headers headerSizes
+	// retired is how many bytes of the journals only the next checkpoint keeps from being freed, since they have been flushed.
+	retired int64
 	// keepers counts those who keep objects from being deleted.
 	keepers int
 	// unneeded lists the objects that a committed checkpoint does without, until they are deleted.
@@ -195,7 +197,7 @@ func (o *owner) mayYield() bool {
 	t := &o.tiering
 	since := clock.Instant(t.drainWaitsSince.Load())
 	drainWaits := since != 0 && (o.host.Clock.Now().Sub(since) > drainTimeout || o.host.pace.tooLateFor(0))
-	return o.commits.Summary().DirtyBytes+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
+	return o.commits.Summary().DirtyBytes+t.retired+t.headers.bytes < flushpolicy.WorthPut && !drainWaits && t.queued.Load() == 0 && !o.overlayTooLarge()
 }
 
 // workDue describes the shard to the flush policy, and returns what that decides.
