@@ -42,3 +42,14 @@ Where links have no limit, no gain shows. On a machine of 32 cores with full-siz
 
 `TestWritersDoNotWaitBehindACrowdOfSmallFlushes` failed once by chance, and then in 5 of 24 runs of the commit before the pace. A small flush gives way in a throttled bucket, and small meant few dirty bytes.
 But a large flush has none left once its pack is stored, so the checkpoint that was to free the journal queued behind the whole crowd. Bytes that are flushed and not yet trimmed now count too. The longest of 60 runs took 15 s, against 60.
+
+A trace of each PUT showed the frame's pack stored at once, and its checkpoint waiting 50 s. The stall is hidden whenever one more write gets in during the flush, so it comes and goes with small changes of timing.
+`TestTheCheckpointAfterALargeFlushDoesNotYield` stages it, and failed 48 times of 48 without the fix.
+
+| The frame's time in 100 runs, in virtual seconds | Least | Median | p90 | Longest | Runs over 45 s |
+| --- | --- | --- | --- | --- | --- |
+| 57720707 | 2.9 | 8.5 | 28.2 | 33.3 | 0 |
+| 4dc4eb80, before the fix | 2.5 | 6.1 | 28.7 | 57.2 | 8 |
+| 48e737b2, the fix | 2.6 | 5.8 | 9.5 | 24.4 | 0 |
+
+A tail is left. In one run of 19 s, with an equivalent fix, the store refused a hurried checkpoint a dozen times in a row, and its pauses grew to 2 s.

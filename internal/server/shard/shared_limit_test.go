@@ -3,6 +3,8 @@ package shard_test
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -74,6 +76,51 @@ func TestWritersDoNotWaitBehindACrowdOfSmallFlushes(t *testing.T) {
 		}
 		if took := time.Since(began); took > 45*time.Second {
 			w.Errorf("the frame took %v", took)
+		}
+	})
+}
+
+// A flush leaves nothing dirty, but only the checkpoint after it frees the journal. The store refuses the small packs for
+// good, so about 20 are always queued on each node, and are tried at one a second.
+func TestTheCheckpointAfterALargeFlushDoesNotYield(t *testing.T) {
+	const shards, small, large = 64, 16 << 10, 2 << 20
+	simulate(t, simcluster.Options{Seed: 1, Nodes: 3, Shards: shards, FlushAfter: 5 * time.Second}, func(w world) {
+		c := w.client("writer")
+		files := map[ident.Shard]ident.Ino{}
+		for i := range 2 * shards {
+			file := w.create(c, w.create(c, ident.Root, fmt.Sprint(i), syscall.S_IFDIR), "file", syscall.S_IFREG)
+			files[file.Shard()] = file
+		}
+		w.flush()
+		for _, node := range w.Names(simcluster.AllNodes) {
+			w.SetProxy(node, func(bodyBytes int) error {
+				if bodyBytes >= small && bodyBytes < large {
+					return bucket.ErrThrottled
+				}
+				return nil
+			})
+		}
+		frame := files[slices.Max(slices.Collect(maps.Keys(files)))]
+		delete(files, frame.Shard())
+		for _, file := range files {
+			w.write(c, file, 0, noise(1, small))
+		}
+		time.Sleep(20 * time.Second)
+
+		w.write(c, frame, 0, noise(2, large))
+		sincePack := func() []bucket.Object {
+			objects, _, err := w.Bucket.List(w.ctx, config.ShardPrefix(frame.Shard()), "")
+			w.must(err)
+			if i := slices.IndexFunc(objects, func(o bucket.Object) bool { return o.Size >= large }); i >= 0 {
+				return objects[i:]
+			}
+			return nil
+		}
+		for len(sincePack()) == 0 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if time.Sleep(5 * time.Second); len(sincePack()) < 2 {
+			w.Error("the checkpoint still waits, 5 s after the pack was stored")
 		}
 	})
 }
