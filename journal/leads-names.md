@@ -17,3 +17,5 @@ Each was suspected by a tester, or admitted in the manual.
 | A change to a name may wait 650 ms or 1.65 s for another mount's kernel | Gone with the timeouts on names. Only a busy folder's name waits, for 120 ms. |
 | `close` waits out an outage if its process has an `fcntl` lock | No bug. The lock must be free when `close` returns, and calls wait in an outage. |
 | Deadlocks of locks are not detected, `fallocate` reserves nothing, a FIFO connects one mount, and there are no ACLs, quotas or access times | Features that are absent, and that [the manual](../docs/reference/posix.md) does not promise. No answer about data or names is wrong for them, and an ACL is refused, never half kept. |
+| With kept names, `TestAStatBelowAChangingFolderDoesNotAskItsOwner` failed twice and `TestGetcwdFollowsAnotherMountsMoveAtOnce` once, at a load near 200 | Open. Their output was not kept, and neither came back in 33 runs on two busy cores. Kept names are not ruled out. |
+| A look-up by overlayfs or nfsd that holds a folder's lock at a shut gate may get ESTALE | Open, and by reading only. The same error for `fstat` and `fchdir` was real, and is fixed (9c045914). |

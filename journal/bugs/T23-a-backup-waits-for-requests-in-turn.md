@@ -36,3 +36,5 @@ A merge that fetches its newer levels four runs ahead was tried, and not kept. S
 ## Tests
 
 `simulation.TestABackupOfAShardWithColdTinyRunsEndsInTime` and `TestCheckpointsOfTinyRunsKeepUpThroughSlowDowns` run on request.
+
+Seed 77190 once ended with "the calls on snapshots did not end", in a sweep of 200 after the changes to small files. That looks like this bug, but nobody has shown it to be. Three repeats passed.
