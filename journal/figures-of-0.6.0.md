@@ -1,9 +1,76 @@
 # Figures of release 0.6.0
 
-These are all the runs of three batches, made shortly before the release. Each batch had a quiet virtual machine of 32 cores (AMD EPYC), with 128 GiB, Linux 6.18 and 79 GB free on ext4.
+These are all the runs of five batches, made shortly before the release. Each batch had a quiet virtual machine of 32 cores (AMD EPYC), with 128 GiB, Linux 6.18 and 79 GB free on ext4.
 Each run had a new, flat local cluster. "Host" is how many processor-seconds the machine waited for its host, which was far from quiet in some runs. Release 0.5.0 is 8371325a. No run failed a gate.
 
-**These runs show no gain over 0.5.0 on the loads.** The geometric mean of the four is 0.85 times that of 0.5.0. [A third batch](#three-rows-again-on-482a6554) repeated the three rows that looked worst, and found no loss in them. The other loads were not repeated.
+**On 3f98a399, the geometric mean of the four loads is 1.46 times that of 0.5.0, and 1.16 times MooseFS's.** Its two batches come first here.
+The earlier batches, from before the work on speed, showed no gain: the mean was 0.85 times that of 0.5.0. [The third](#three-rows-again-on-482a6554) repeated the three rows that looked worst, and found no loss in them.
+
+## The table, on 3f98a399
+
+    shoal bench all --sync --keep --rows loads --duration 10s --shape 7419
+
+    shoal bench all --sync --keep --rows write,create,mkdir,first-stat --duration 2s
+    shoal bench all --sync --keep --rows stat,miss,open-read,tile,ls-l --duration 1s
+    shoal bench all --sync --keep --rows tree --files 1000
+    shoal bench all --sync --keep --rows streams
+
+The loads were one batch, and the other four commands a second, on another machine. The shape was picked before any run, and no other was tried. The tree has half the files of the earlier batch, to save time.
+The new program made the load for all three systems, on four mounts of root's that `--mount` named. For the floor, 0.6.0's first four calls also had `--dir`. Shoal had six nodes.
+Each of three rounds ran MooseFS 3.0.117, then 0.5.0, then 0.6.0, always in that order. The zoned network, busy workers, the rows with 16 callers, `create-own` and `create-shared` were not run.
+
+| host's waits, by round | 0.6.0 | 0.5.0 | MooseFS |
+| --- | --- | --- | --- |
+| The loads, about 47 s each | 78; 11; 9 | 96; 27; 8 | 52; 5; 1 |
+| The other rows, 52 to 98 s each | 2; 3; 2 | 2; 0; 1 | 0; 2; 1 |
+
+A cell gives the rounds in order, to three digits. A ratio is of the medians, with each round's own in brackets, and above 1 it means that 0.6.0 is faster. A `write` of 0.6.0 took 2.25, 2.72 and 2.81 times its floor.
+
+| workload | figure | 0.6.0 | 0.5.0 | MooseFS | against 0.5.0 | against MooseFS |
+| --- | --- | --- | --- | --- | --- | --- |
+| **geometric mean of the four loads** | tasks/s | | | | **1.46** (1.50; 1.51; 1.40) | **1.16** (1.20; 1.17; 1.11) |
+| `job-starts` | tasks/s | 21.7; 31.8; 32.4 | 13.2; 20.8; 23.5 | 11.6; 12.0; 13.1 | 1.53 (1.64; 1.53; 1.38) | 2.65 (1.87; 2.65; 2.47) |
+| `job-starts` | p99, ms | 856; 549; 558 | 1,470; 919; 755 | 1,550; 1,330; 1,250 | 1.65 (1.72; 1.67; 1.35) | 2.38 (1.81; 2.42; 2.24) |
+| `republished-tiles` | tasks/s | 37.5; 40.8; 41.5 | 27.5; 30.0; 31.3 | 25.2; 34.3; 33.3 | 1.36 (1.36; 1.36; 1.33) | 1.23 (1.49; 1.19; 1.25) |
+| `republished-tiles` | p99, ms | 570; 531; 501 | 759; 684; 671 | 923; 646; 642 | 1.29 (1.33; 1.29; 1.34) | 1.22 (1.62; 1.22; 1.28) |
+| `fresh-frames` | tasks/s | 21.3; 23.7; 21.9 | 14.1; 13.3; 14.7 | 13.2; 14.8; 16.5 | 1.55 (1.51; 1.78; 1.49) | 1.48 (1.61; 1.60; 1.33) |
+| `fresh-frames` | p99, ms | 927; 889; 1,020 | 1,760; 1,760; 1,600 | 1,670; 1,430; 1,320 | 1.90 (1.90; 1.98; 1.57) | 1.54 (1.80; 1.61; 1.29) |
+| `crowded-folder` | tasks/s | 847; 857; 886 | 568; 609; 623 | 1,826; 2,289; 2,365 | 1.41 (1.49; 1.41; 1.42) | 0.37 (0.46; 0.37; 0.37) |
+| `crowded-folder` | p99, ms | 120; 135; 141 | 224; 191; 209 | 56.6; 44.6; 53.0 | 1.55 (1.87; 1.41; 1.48) | 0.39 (0.47; 0.33; 0.38) |
+| `frames-sync` | MiB/s | 201; 204; 195 | 209; 202; 182 | 159; 193; 213 | 1.00 (0.96; 1.01; 1.07) | 1.04 (1.26; 1.06; 0.92) |
+| `frames-fsync` | MiB/s | 207; 214; 207 | 206; 203; 196 | 158; 193; 203 | 1.02 (1.00; 1.05; 1.06) | 1.07 (1.31; 1.11; 1.02) |
+| `large-write` | MiB/s | 142; 138; 128 | 162; 144; 145 | 70.9; 101; 100 | 0.95 (0.88; 0.96; 0.88) | 1.38 (2.00; 1.37; 1.28) |
+| `large-write-8` | MiB/s | 338; 314; 393 | 316; 339; 413 | 282; 456; 454 | 1.00 (1.07; 0.93; 0.95) | 0.74 (1.20; 0.69; 0.87) |
+| `first-read` | MiB/s | 1,601; 391; 536 | 377; 920; 544 | 358; 815; 842 | 0.99 (4.25; 0.42; 0.99) | 0.66 (4.47; 0.48; 0.64) |
+| `first-read-8` | MiB/s | 2,223; 2,228; 1,073 | 639; 643; 602 | 1,096; 2,322; 2,419 | 3.48 (3.48; 3.47; 1.78) | 0.96 (2.03; 0.96; 0.44) |
+| `write` | median, µs | 1,020; 967; 1,010 | 1,240; 1,190; 1,230 | 1,210; 1,220; 1,170 | 1.22 (1.22; 1.23; 1.22) | 1.20 (1.19; 1.26; 1.16) |
+| `write` | p99, µs | 1,620; 1,610; 1,610 | 1,960; 1,860; 1,880 | 1,810; 1,900; 1,810 | 1.17 (1.21; 1.16; 1.17) | 1.12 (1.12; 1.18; 1.12) |
+| `create` | median, µs | 3,560; 4,100; 3,780 | 4,720; 4,620; 4,590 | 3,280; 3,240; 3,130 | 1.22 (1.33; 1.13; 1.21) | 0.86 (0.92; 0.79; 0.83) |
+| `create` | p99, µs | 6,030; 6,060; 5,080 | 6,420; 6,490; 6,420 | 32,800; 18,000; 29,600 | 1.06 (1.06; 1.07; 1.26) | 4.91 (5.44; 2.97; 5.83) |
+| `mkdir` | median, µs | 2,520; 2,790; 2,180 | 3,080; 3,150; 3,750 | 461; 496; 434 | 1.25 (1.22; 1.13; 1.72) | 0.18 (0.18; 0.18; 0.20) |
+| `mkdir` | p99, µs | 3,780; 3,980; 3,190 | 4,330; 4,230; 5,180 | 782; 811; 676 | 1.15 (1.15; 1.06; 1.62) | 0.21 (0.21; 0.20; 0.21) |
+| `first-stat` | median, µs | 88.6; 97.8; 91.6 | 85.5; 75.3; 94.7 | 262; 264; 239 | 0.93 (0.97; 0.77; 1.03) | 2.86 (2.96; 2.70; 2.61) |
+| `first-stat` | p99, µs | 403; 487; 496 | 393; 360; 553 | 561; 537; 487 | 0.81 (0.98; 0.74; 1.11) | 1.10 (1.39; 1.10; 0.98) |
+| `stat` | median, µs | 75.3; 84.0; 73.2 | 75.8; 77.3; 74.2 | 223; 217; 224 | 1.01 (1.01; 0.92; 1.01) | 2.96 (2.96; 2.58; 3.06) |
+| `stat` | p99, µs | 248; 272; 221 | 232; 244; 244 | 489; 365; 403 | 0.98 (0.94; 0.90; 1.10) | 1.62 (1.97; 1.34; 1.82) |
+| `miss` | median, µs | 2.40; 2.42; 2.43 | 36.9; 35.6; 34.8 | 227; 218; 237 | 14.7 (15.4; 14.7; 14.3) | 93.8 (94.6; 90.1; 97.5) |
+| `miss` | p99, µs | 4.80; 5.76; 4.70 | 150; 145; 152 | 430; 430; 403 | 31.2 (31.2; 25.2; 32.3) | 89.6 (89.6; 74.7; 85.7) |
+| `open-read` | median, µs | 346; 365; 369 | 362; 348; 365 | 381; 346; 328 | 0.99 (1.05; 0.95; 0.99) | 0.95 (1.10; 0.95; 0.89) |
+| `open-read` | p99, µs | 791; 774; 844 | 750; 799; 782 | 606; 541; 541 | 0.99 (0.95; 1.03; 0.93) | 0.68 (0.77; 0.70; 0.64) |
+| `tile` | median, µs | 44.0; 43.3; 37.4 | 41.5; 42.8; 36.6 | 2.64; 2.08; 1.50 | 0.96 (0.94; 0.99; 0.98) | 0.05 (0.06; 0.05; 0.04) |
+| `tile` | p99, µs | 169; 167; 144 | 160; 148; 145 | 6.46; 5.38; 4.61 | 0.89 (0.95; 0.89; 1.01) | 0.03 (0.04; 0.03; 0.03) |
+| `ls-l` | median, ms | 18.4; 19.1; 18.7 | 18.1; 16.8; 17.0 | 47.7; 46.4; 41.4 | 0.91 (0.98; 0.88; 0.91) | 2.48 (2.59; 2.43; 2.21) |
+| `ls-l` | p99, ms | 21.2; 24.0; 22.7 | 20.2; 20.3; 21.4 | 55.1; 52.2; 45.4 | 0.89 (0.95; 0.85; 0.94) | 2.30 (2.60; 2.18; 2.00) |
+| `untar` | s | 6.21; 5.76; 6.38 | 9.37; 10.2; 10.1 | 3.07; 3.08; 2.60 | 1.63 (1.51; 1.77; 1.58) | 0.49 (0.49; 0.53; 0.41) |
+| `cp-r` | s | 4.41; 5.09; 4.72 | 5.40; 5.87; 5.90 | 4.05; 3.34; 3.06 | 1.24 (1.22; 1.15; 1.25) | 0.71 (0.92; 0.66; 0.65) |
+| `ls-lR` | ms | 718; 800; 768 | 996; 859; 919 | 325; 347; 303 | 1.20 (1.39; 1.07; 1.20) | 0.42 (0.45; 0.43; 0.39) |
+| `rm-r` | s | 2.12; 1.90; 1.98 | 2.89; 2.56; 2.72 | 0.420; 0.474; 0.424 | 1.37 (1.36; 1.35; 1.37) | 0.21 (0.20; 0.25; 0.21) |
+
+- **Every load gained on 0.5.0 in every round,** and no two ranges overlap but those of `job-starts`, whose first round was disturbed. The aim of twice MooseFS is met only there. `crowded-folder` is still at 0.37, and without it the mean would be 1.69.
+- **Three rows were slower than 0.5.0 in all three rounds:** `ls-l` (0.91), `large-write` (0.95, and 0.88 in two rounds) and `tile` (0.96). The ranges of the first two do not overlap with 0.5.0's. None was traced. That an owner no longer forwards a large write early was expected to cost about 5%.
+- **`first-stat` (0.93), `open-read` (0.99) and `first-read` (0.99) are behind within their ranges.** So is the p99 of `stat`. The p99 of `first-stat` gives 0.81.
+- **A lone `first-read` shows no gain here.** It ranged from 391 to 1,601 MiB/s on a quiet host, and MooseFS's from 358 to 842. Eight streams gained 3.48 times, and 1.78 in the worst round.
+- **The writing streams did not gain.** All journals share one disk here, and the three systems end up close together, so that disk may be the limit. We did not measure it bare.
 
 ## Render night, on 7107e46d
 
