@@ -182,3 +182,6 @@ func init() {
 		lastsAfter = busyAfter
 	}
 }
+
+// HeldFor is the pause after which a folder's look-ups are counted afresh.
+const HeldFor = heldFor

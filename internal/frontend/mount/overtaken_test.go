@@ -39,6 +39,7 @@ func overtakenNames(t *testing.T, a, b, renamer folder, create func(name string)
 		b.open(fmt.Sprint(round, "/first"), unix.O_PATH)
 	}
 	coolDown()
+	time.Sleep(mount.HeldFor) // Until then those look-ups would count, and a name would last before the late one.
 	for round := range rounds {
 		in := func(f folder) int { return int(f.open(fmt.Sprint(round), unix.O_PATH).Fd()) }
 		onA, onB, onRenamer := in(a), in(b), in(renamer)
