@@ -29,3 +29,4 @@
 | A stop by SIGTERM took 102 s when one node of six could store (the tester of the last fixes, a model) | Fixed, as [X63](bugs/X63-a-stop-waits-between-witnesses.md) |
 
 [Later leads](leads-recovery.md) concern backups, salvages and upgrades.
+| `metrics.TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed` once found no unreadable shard, under the race detector | Open. The status agreed with the calls, so only the staging failed: probably the data had been copied within the 7 s of the drain. It passed 86 repeats without the race detector, and the 45 that we counted had 5 to 11 such shards. The test is unchanged. |
