@@ -4,10 +4,13 @@
 #   machines.sh HOST LOGS up                          starts the stores, the day nodes and the mounts
 #   machines.sh HOST LOGS set-up TREE [flags]         writes the mounts' tree by those flags, and the Go clients' lighter one
 #   machines.sh HOST LOGS run TREE START WARM END [GROW:SHRINK...]
+#   machines.sh HOST LOGS load NAME START WORKLOAD [flags]   runs any other workload on each machine of Go clients
+#   machines.sh HOST LOGS tcp                         has each day node send to a machine of Go clients, with iperf3
 #   machines.sh HOST LOGS clean                       once the programs have been ended
 #
 # HOST is this machine's name in one of the lists $DAYS, $NIGHTS, $STORES, $WORKERS and $CLIENTS. $PROGRAMS holds shoal,
 # a formatted bucket in seed/, and its creds/. START is a Unix time, and the other times are seconds after it.
+# Without $NIGHTS, a shrink drains the last quarter of the day nodes.
 # Each worker and client leaves a share in LOGS, and every machine a record, for "shoal bench merge".
 set -eu
 : "${PROGRAMS:?}" "${DAYS:?}" "${STORES:?}"
@@ -120,11 +123,29 @@ run)
 			sleep_until $((start + ${resize#*:}))
 			"$shoal" status "${admin[@]}" >"$logs/$tree-status-${resize#*:}.txt" || true
 			mapfile -t names < <(for host in $NIGHTS; do seq -f "$tree-${resize%:*}-$host-%g" "$nodes_each"; done)
+			if [[ -z $NIGHTS ]]; then mapfile -t names < <(seq -f day%g $((${#days[@]} * 3 / 4)) $((${#days[@]} - 1))); fi
 			timeout 400 "$shoal" node drain "${names[@]}" "${admin[@]}" >"$logs/$tree-drain-${resize#*:}.log" 2>&1 || echo "The drain failed."
 			echo "The drain at ${resize#*:} s took $((EPOCHSECONDS - start - ${resize#*:})) s."
 		done
 	fi
 	wait
+	;;
+load)
+	if among "$CLIENTS"; then
+		if [[ $3 == hot-set ]]; then own=(--share "$place/$length"); else own=(--keep); fi
+		sleep_until $(($2 - 40))
+		"$shoal" bench "${@:3}" "${own[@]}" --start-at "$(date -u -d "@$2" +%FT%TZ)" --zone "$zone" --addr "$addr" \
+			--credential "$programs/creds/client.pem" --json "$logs/$1.load.json" >"$logs/$1.log" 2>&1 || tail -n 3 "$logs/$1.log"
+	fi
+	;;
+tcp)
+	if among "$CLIENTS" && ((place < ${#days[@]})); then
+		timeout 30 iperf3 --server --one-off >/dev/null
+	elif among "$DAYS"; then
+		read -ra takers <<<"$CLIENTS"
+		sleep 3
+		iperf3 --client "${takers[place]}" --parallel 4 --time 8 --format M | tail -n 3 | tee "$logs/tcp.txt"
+	fi
 	;;
 clean)
 	awk -v dir="$dir/" 'index($2, dir) == 1 { print $2 }' /proc/mounts | xargs -r umount -l

@@ -43,7 +43,7 @@ type microFile struct {
 
 func microCommands() []*cobra.Command {
 	loads, _ := loadsCommand("loads", "Run four kinds of render task back to back, into one table", micro.Loads()...)
-	commands := []*cobra.Command{allCommand(), compareCommand(), smallFilesCommand(), loads}
+	commands := []*cobra.Command{allCommand(), compareCommand(), smallFilesCommand(), hotSetCommand(), loads}
 	for _, load := range append(micro.Loads(), micro.MixedFolder()) {
 		command, _ := loadsCommand(load.Name, "Measure tasks that "+load.About, load)
 		commands = append(commands, command)
@@ -66,6 +66,7 @@ func microCommand(name, short string, workloads ...micro.Workload) (*cobra.Comma
 	f.site.register(flags)
 	flags.DurationVar(&f.options.Duration, "duration", 5*time.Second, "how long to measure, unless --files or --bytes run out first")
 	flags.IntVar(&f.options.Threads, "threads", 0, "calls at once (default: the workload's own number)")
+	flags.Float64Var(&f.options.Rate, "rate", 0, "the most operations to start in a second (default: no limit)")
 	flags.IntVar(&f.options.Files, "files", 0, "small files to work on, or the most to create (default: the workload's own number)")
 	flags.Var((*byteSize)(&f.options.Bytes), "bytes", "the most to write in large files")
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "decides the data (default: a new one)")
@@ -119,8 +120,8 @@ func (f *microFlags) run(ctx context.Context, command *cobra.Command, console *c
 		}
 	}
 	switch {
-	case options.Duration <= 0 || options.Threads < 0 || options.Files < 0:
-		return errors.New("--duration must be above zero, and --threads and --files cannot be negative")
+	case options.Duration <= 0 || options.Threads < 0 || options.Files < 0 || !(options.Rate >= 0):
+		return errors.New("--duration must be above zero, and --threads, --rate and --files cannot be negative")
 	case f.keep && f.site.startsCluster():
 		return errors.New("files can be kept only on a file system that outlives the run: give --mount, --dir or --addr")
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/lab/bench/program"
@@ -26,6 +27,7 @@ type Options struct {
 	Duration time.Duration // of the measurement, unless Files or Bytes run out first
 	StartAt  time.Time     // of the first measurement or its warm-up, so that machines run together; zero is at once
 	Threads  int           // zero is the workload's own number
+	Rate     float64       // the most operations to start in a second; zero is no limit
 	Files    int           // zero is the workload's own number
 	Bytes    int64         // the most to write in large files
 	// ServerOps reads the cluster's count of operations. It may be nil.
@@ -157,6 +159,7 @@ func (s *session) measureOpened(targets []target.FS, limit int, open opener) int
 		total     referee.Usage
 		lastEnd   time.Time
 	)
+	pace := rate.NewLimiter(rate.Limit(s.Rate), s.Threads)
 	stop := func() { over.Store(true) }
 	defer context.AfterFunc(s.ctx, stop)()
 	opsBefore, counted := s.serverOps()
@@ -175,6 +178,9 @@ func (s *session) measureOpened(targets []target.FS, limit int, open opener) int
 		mine := newHistogram()
 		var sum referee.Usage
 		for !over.Load() {
+			if s.Rate > 0 && (pace.Wait(s.ctx) != nil || over.Load()) {
+				break
+			}
 			i := int(taken.Add(1)) - 1
 			if i >= limit {
 				break

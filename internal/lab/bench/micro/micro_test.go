@@ -91,3 +91,37 @@ func TestSmallFilesAreVerifiedLaterFromTheSeed(t *testing.T) {
 		t.Errorf("a missing file gave: %v", result.Verdict.Err())
 	}
 }
+
+func TestAHotSetIsReadFromAllItsShares(t *testing.T) {
+	folder, set := newFolder(t), HotSet{Shares: 2}
+	write := func(share int) {
+		tree := set.ShareTree("tree", share)
+		if err := folder.Mkdir(tree); err != nil {
+			t.Fatal(err)
+		}
+		if result, err := set.Write().Run(t.Context(), Options{Targets: []target.FS{folder}, Tree: tree, Seed: 7}); err != nil || result.Bytes != hotFileSize {
+			t.Fatalf("got %+v, %v", result, err)
+		}
+	}
+	write(0)
+	if result := run(t, set.Read(), folder, 7); result.Verdict.Failed[referee.Lost].Count == 0 {
+		t.Errorf("a missing share gave: %v", result.Verdict.Err())
+	}
+	write(1)
+	if result := run(t, set.Read(), folder, 7); result.Verdict.Count() > 0 || result.Bytes == 0 {
+		t.Errorf("got %+v", result)
+	}
+	if result := run(t, set.Read(), targettest.Faulty{FS: folder, OnRead: targettest.FlipLastBit}, 7); result.Verdict.Failed[referee.Corrupt].Count == 0 {
+		t.Errorf("wrong bytes gave: %v", result.Verdict.Err())
+	}
+}
+
+func TestARateLimitsTheOperations(t *testing.T) {
+	folder := newFolder(t)
+	synctest.Test(t, func(t *testing.T) {
+		result, err := Lookups().Run(t.Context(), Options{Targets: []target.FS{folder}, Tree: "tree", Duration: 10 * time.Second, Rate: 20, Threads: 2, Files: 4})
+		if err != nil || result.Operations < 200 || result.Operations > 202 {
+			t.Errorf("got %d operations, %v", result.Operations, err)
+		}
+	})
+}
