@@ -366,14 +366,14 @@ func TestAJobBehindTheMountsOwnLookupCanBeKilled(t *testing.T) {
 }
 
 // overlay mounts overlayfs with a folder as its lower layer, and returns where.
-func (f folder) overlay(lower string) string {
+func (f folder) overlay(lower string, options ...string) string {
 	t, local := f.t, f.t.TempDir()
 	needRoot(t)
 	must(t, unix.Mount("none", local, "tmpfs", 0, "size=1m"))
 	t.Cleanup(func() { must(t, unix.Unmount(local, unix.MNT_DETACH)) })
 	must(t, errors.Join(os.Mkdir(local+"/upper", 0o755), os.Mkdir(local+"/work", 0o755), os.Mkdir(local+"/all", 0o755)))
 	layers := fmt.Sprint("lowerdir=", f.path(lower), ",upperdir=", local, "/upper,workdir=", local, "/work")
-	if err := unix.Mount("none", local+"/all", "overlay", 0, layers); err != nil {
+	if err := unix.Mount("none", local+"/all", "overlay", 0, strings.Join(append(options, layers), ",")); err != nil {
 		t.Skip("overlayfs cannot be mounted here:", err)
 	}
 	return local + "/all"

@@ -2,7 +2,8 @@ package thread
 
 import (
 	"bytes"
-	"slices"
+	"regexp"
+	"strings"
 )
 
 // Stage is how far a call with a path has got.
@@ -56,17 +57,33 @@ const (
 	UsesNoName
 )
 
-// NameUse returns that of a thread which is asleep in its request. A walk shows by its callers too, in case it has been inlined.
+// NameUse returns that of a thread which is asleep in its request.
 func (id ID) NameUse() NameUse {
 	stack, _ := id.read("stack")
-	isIn := func(parts ...string) bool {
-		return slices.ContainsFunc(parts, func(part string) bool { return bytes.Contains(stack, []byte(part)) })
-	}
-	switch {
-	case isIn(" lookup_one_unlocked", " lookup_one_len_unlocked", " link_path_walk"):
-		return UsesName
-	case !isIn(" fuse_") || isIn("lookup_one", "path_lookupat", "filename_lookup", "_parentat"):
+	return nameUseIn(stack)
+}
+
+// lockless matches the functions that check a folder's permissions for a look-up before they take its lock (fs/namei.c).
+var lockless = regexp.MustCompile(`^(link_path_walk|lookup_\w+_(unlocked|killable)|start_(creating|removing|renaming))`)
+
+// nameUseIn goes by the innermost function that tells, since each layer of a stacked file system has folders of its own. A walk
+// shows by its callers too, in case it has been inlined.
+func nameUseIn(stack []byte) NameUse {
+	if !bytes.Contains(stack, []byte(" fuse_")) {
 		return NameUseUnknown
+	}
+	for line := range strings.Lines(string(stack)) {
+		_, function, _ := strings.Cut(line, " ")
+		function, _, _ = strings.Cut(function, "+")
+		switch function, _, _ = strings.Cut(function, "."); {
+		case function == "ovl_permission": // The overlay checks again before it looks a name up in this folder.
+			return UsesNoName
+		case lockless.MatchString(function):
+			return UsesName
+		case function == "lookup_one_common":
+		case strings.HasPrefix(function, "lookup_one"), function == "path_lookupat", function == "filename_lookup", strings.HasSuffix(function, "_parentat"):
+			return NameUseUnknown
+		}
 	}
 	return UsesNoName
 }
