@@ -26,6 +26,8 @@ Each rename of a folder takes two more round trips, and each mount that follows 
 
 The Go client waits in the same way. It must first learn whether the name is a folder, so each of its renames takes one more round trip unless that is cached. This was counted, and not timed.
 
+A job that entered a folder just after its second change in a row got no lease on the permissions, so nothing told its mount of the next rename, for up to 10 s. A `chdir` now takes the lease on the owners in that case (`TestGetcwdFollowsAFolderThatWasEnteredJustAfterItsLastMove`).
+
 ## What remains
 The path still lags for two renames that cross, on a mount that is frozen or cut off, and for a folder that is not among the 64 last used. Relative paths are right at once.
 

@@ -33,6 +33,9 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 	if answerCutOffUtility(ops, r, n) {
 		return nil
 	}
+	if n.isDir {
+		ops.moves.expectOnEntry(r, n)
+	}
 	if attr, hot := ops.hotDir(n); hot {
 		call, err := r.Thread().WaitingCall()
 		if err == nil {

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 )
@@ -40,6 +42,17 @@ func (m *moves) expect(n *node) {
 		ctx, cancel := context.WithTimeout(m.ctx, clock.LeaseTerm/3)
 		defer cancel()
 		_, _, _ = m.client.LeaseOwners(ctx, n.ino) // The mount follows by itself in any case.
+	}
+}
+
+// expectOnEntry is for a GETATTR. A job may be entering a folder that has just changed, whose AccessKey is withheld. No revocation
+// would then tell of its next move.
+func (m *moves) expectOnEntry(r *request, n *node) {
+	if _, lease := m.client.CachedAccess(n.ino); lease.Until() != 0 {
+		return
+	} else if call, err := r.Thread().AwaitCall(r.Context()); err == nil && call.AsksAccess()&unix.X_OK != 0 {
+		m.expect(n)
+		m.mayHaveMoved(n) // It may have been renamed since its look-up.
 	}
 }
 

@@ -35,6 +35,23 @@ func TestGetcwdFollowsTheGoClientsMoveAtOnce(t *testing.T) {
 	wantMovesFollowed(t, a, b, func(from, to string) error { return tree.Rename(top+from, top+to) })
 }
 
+// The folder keeps changing, so the mount gets no lease whose revocation would tell it of the move.
+func TestGetcwdFollowsAFolderThatWasEnteredJustAfterItsLastMove(t *testing.T) {
+	a, b := twoMounts(t)
+	for round, prompt := 0, 0; prompt < 5; round++ {
+		name := fmt.Sprint(round)
+		a.mkdirs(name)
+		must(t, errors.Join(a.rename(name, name+".a"), a.rename(name+".a", name+".b")))
+		began, inside := time.Now(), b.enter(name+".b")
+		if must(t, a.rename(name+".b", name+".c")); time.Since(began) < time.Second {
+			wantEqual(t, "the path", pathOf(t, inside), b.path(name+".c"))
+			prompt++
+		} else if round > 50 {
+			t.Fatal("the renames are slow")
+		}
+	}
+}
+
 func dialGoClient(t *testing.T) *client.FS {
 	tree, err := client.Dial(t.Context(), client.Options{Addrs: cluster.Addrs(), CredentialFile: cluster.CredentialFile(creds.Client)})
 	must(t, err)
