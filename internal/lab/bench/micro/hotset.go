@@ -11,9 +11,8 @@ const (
 	hotSetName     = "hot-set"
 	hotFileSize    = 16 << 20
 	hotFilesPerDir = 8
-	hotRun         = 4 << 20 // what a visit reads in order
-	hotTiles       = 32      // what a visit reads at random instead
-	tilesOneIn     = 4
+	hotPart        = 4 << 20
+	hotTiles       = 32
 	popularOneIn   = 4 // The other visits go to any file, so most bytes miss the nodes' memory.
 )
 
@@ -47,7 +46,7 @@ func (HotSet) Write() Workload {
 
 // Read returns the workload that visits the files of all shares.
 func (h HotSet) Read() Workload {
-	return Workload{Name: hotSetName, About: "open an unevenly popular file, and read 4 MiB or 32 tiles", Uncached: true, threads: 16, run: func(s *session) {
+	return Workload{Name: hotSetName, About: "open an unevenly popular file, and read all, 4 MiB or 32 tiles", threads: 16, run: func(s *session) {
 		files := h.Shares * s.hotFiles()
 		randoms := make([]*rand.Rand, s.Threads)
 		for thread := range randoms {
@@ -70,9 +69,12 @@ func (s *session) visit(tree referee.Tree, name string, random *rand.Rand) bool 
 	if !ok {
 		return false
 	}
-	if random.IntN(tilesOneIn) > 0 {
-		ok = file.Check(stream, random.Int64N(size/hotRun)*hotRun, hotRun)
-	} else {
+	switch random.IntN(8) {
+	default:
+		ok = file.Check(stream, 0, size)
+	case 0:
+		ok = file.Check(stream, random.Int64N(size/hotPart)*hotPart, hotPart)
+	case 1, 2, 3:
 		for i := 0; i < hotTiles && ok; i++ {
 			length := 4<<10 + random.Int64N(12<<10)
 			ok = file.Check(stream, random.Int64N(size-length), length)
