@@ -163,6 +163,7 @@ func TestBadInputIsNamedAndLeavesNothing(t *testing.T) {
 		"render-night --mount A --share 2/2 SHARE":      "from 0 to N-1",
 		"render-night --mount A --share 0/2 SHARE":      "not a tree that has been set up",
 		"render-night --mount A --share 0/2 SHARE SEED": "give --seed with --setup-only",
+		"render-night --resizes 0":                      "from 1 to",
 		"render-night --peak 6":                         "above the 6 nodes",
 		"render-night --addr 127.0.0.1:1":               "need --credential",
 		"first-stat --mount A":                          "needs two mounts",

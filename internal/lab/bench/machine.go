@@ -33,15 +33,15 @@ func freeDisk(dir string) (int64, error) {
 	return int64(stat.Bavail) * stat.Bsize, nil
 }
 
-// machineCPU is the processor time that the whole machine has spent at work.
-func machineCPU() (time.Duration, error) {
+// machineCPU is the processor time that the whole machine has spent at work, and waiting for its host.
+func machineCPU() (used, stolen time.Duration, _ error) {
 	stat, err := os.Open("/proc/stat")
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer stat.Close()
 	const tick = 10 * time.Millisecond
-	var user, nice, system, idle, waiting, interrupts, softInterrupts int64
-	_, err = fmt.Fscanf(stat, "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts)
-	return time.Duration(user+nice+system+interrupts+softInterrupts) * tick, err
+	var user, nice, system, idle, waiting, interrupts, softInterrupts, steal int64
+	_, err = fmt.Fscanf(stat, "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &interrupts, &softInterrupts, &steal)
+	return time.Duration(user+nice+system+interrupts+softInterrupts) * tick, time.Duration(steal) * tick, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ const (
 	setupClients = 4
 	// unannouncedPeak is how many nodes the load processes leave room for when somebody else resizes the cluster.
 	unannouncedPeak = 60
+	mostResizes     = 1000
 )
 
 type nightFlags struct {
@@ -34,6 +36,7 @@ type nightFlags struct {
 	assetsOf  string
 	keep      bool
 	peak      int
+	resizes   int
 	kill      bool
 	spot      bool
 	processes int
@@ -61,13 +64,14 @@ compositors read the fresh frames. Sizes that are not given follow the machine, 
 	flags.SortFlags = false
 	f.site.register(flags)
 	flags.IntVar(&f.peak, "peak", 0, "grow a local cluster to this many nodes and back; 0 leaves it alone (default: double, for whole tasks on a schedule)")
+	flags.IntVar(&f.resizes, "resizes", 1, "grow and shrink this many times, and pool their tasks")
 	flags.BoolVar(&f.spot, "spot", false, "grow to --peak with spot nodes; with --kill, all of them then vanish at once")
 	flags.BoolVar(&f.kill, "kill", false, "kill a node of a local cluster mid-run, and start it again once its shards are taken over")
 	f.planFlags = planFlagSet(&f.plan)
 	flags.AddFlagSet(f.planFlags)
 	flags.DurationVar(&f.timing.WarmUp, "warm-up", 10*time.Second, "length of the warm-up")
 	flags.DurationVar(&f.timing.Steady, "duration", 30*time.Second, "length of the steady phase; if this run makes no resize, of all that follows the warm-up")
-	flags.DurationVar(&f.timing.Peak, "at-peak", 10*time.Second, "length of the phase at the peak")
+	flags.DurationVar(&f.timing.Peak, "at-peak", 10*time.Second, "length of the phase at the peak, and of that between two resizes")
 	flags.DurationVar(&f.timing.Settle, "settle", 25*time.Second, "keep the window of a change open for this long after it, and then until the caches are warm")
 	flags.DurationVar(&f.timing.MaxSettle, "max-settle", time.Minute, "close that window after this long, even with cold caches")
 	flags.IntVar(&f.processes, "processes", 0, "spread the load over this many processes (default: as few as open files allow)")
@@ -150,10 +154,12 @@ func (f *nightFlags) check(flags *pflag.FlagSet) (lane night.Lane, startAt time.
 	switch {
 	case f.peak < 0 || f.processes < 0:
 		err = errors.New("--peak and --processes cannot be negative")
+	case f.resizes < 1 || f.resizes > mostResizes:
+		err = fmt.Errorf("--resizes must be from 1 to %d", mostResizes)
 	case f.spot && f.peak == 0:
 		err = errors.New("--spot needs --peak")
-	case (f.peak > 0 || f.kill) && (!local || f.share != ""):
-		err = errors.New("--peak and --kill work only on a local cluster, without --share: resize any other yourself, and the run will notice")
+	case (f.peak > 0 || f.kill || f.resizes > 1) && (!local || f.share != ""):
+		err = errors.New("--peak, --resizes and --kill work only on a local cluster, without --share: resize any other yourself, and the run will notice")
 	case f.plan.LargeShards > 0 && (!local || !f.site.startsCluster() && !f.keep && !f.setupOnly):
 		err = errors.New("--large-shards needs a local cluster, and with --dir also --keep, since removing them would take hours")
 	case f.peak > 0 && f.site.startsCluster() && f.peak <= f.site.nodes:
@@ -201,7 +207,7 @@ func (f *nightFlags) run(ctx context.Context, command *cobra.Command, console *c
 		if err != nil {
 			return err
 		}
-		options.Steps = s.steps(peak, f.spot, f.kill)
+		options.Steps = slices.Repeat(s.steps(peak, f.spot, f.kill), f.resizes)
 
 		if f.share != "" {
 			options.Plan, err = night.Join(setup[0], f.tree, lane.Share)

@@ -78,9 +78,8 @@ func (s *site) killAndRestart(ctx context.Context) error {
 }
 
 func (s *site) observe(ctx context.Context, sample *night.Sample) error {
-	used, err := machineCPU()
-	if err == nil {
-		sample.CPU.Machine = used
+	if used, stolen, err := machineCPU(); err == nil {
+		sample.CPU.Machine, sample.CPU.Stolen = used, stolen
 	}
 	if s.watcher != nil {
 		return s.watcher.observe(ctx, sample)

@@ -144,7 +144,7 @@ func (c *conductor) perform(ctx context.Context) (changes []Change, err error) {
 	if err := c.hold(ctx, Steady, c.Timing.Steady); err != nil {
 		return nil, err
 	}
-	for _, step := range c.Steps {
+	for i, step := range c.Steps {
 		c.enter(step.Phase)
 		change := Change{Phase: step.Phase, From: c.now()}
 		limited, cancel := context.WithTimeoutCause(ctx, changeTimeout, fmt.Errorf("not done after %v", changeTimeout))
@@ -160,9 +160,12 @@ func (c *conductor) perform(ctx context.Context) (changes []Change, err error) {
 			}
 		}
 		if step.Phase == Growing {
-			if err := c.hold(ctx, AtPeak, c.Timing.Peak); err != nil {
-				return changes, err
-			}
+			err = c.hold(ctx, AtPeak, c.Timing.Peak)
+		} else if step.Phase == Shrinking && i+1 < len(c.Steps) {
+			err = c.hold(ctx, After, c.Timing.Peak)
+		}
+		if err != nil {
+			return changes, err
 		}
 	}
 	return changes, nil

@@ -23,12 +23,14 @@ const maxTasks = 2_000_000
 
 // Task is what one task took. Its times count from the start of the run.
 type Task struct {
-	Due    time.Duration             `json:"due_ns"`
-	Late   time.Duration             `json:"late_ns"`
-	Ended  time.Duration             `json:"ended_ns"`
-	Parts  [len(Parts)]time.Duration `json:"parts_ns"`
-	Usage  referee.Usage             `json:"usage"` // of all parts, the compositor's too
-	Writer string                    `json:"writer,omitempty"`
+	Due   time.Duration             `json:"due_ns"`
+	Late  time.Duration             `json:"late_ns"`
+	Ended time.Duration             `json:"ended_ns"`
+	Parts [len(Parts)]time.Duration `json:"parts_ns"`
+	Usage referee.Usage             `json:"usage"` // of all parts, the compositor's too
+	// Stalled is the part of its wait that fell in calls of referee.StallsFrom or more.
+	Stalled time.Duration `json:"stalled_ns,omitempty"`
+	Writer  string        `json:"writer,omitempty"`
 	// Unfinished marks a task that had not begun, or hung, when the run ended. Late is its wait up to then.
 	Unfinished bool `json:"unfinished,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -389,6 +390,27 @@ func TestAStallShowsOnAScheduleAndHidesBackToBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWindowTellsStallsFromCallsThatAreAllSlower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := smallPlan()
+		plan.Only, plan.Think = Textures, 0
+		var delay atomic.Int64
+		view := delayed(setUp(t, plan), func() time.Duration { return time.Duration(delay.Load()) })
+		slowTo := func(each time.Duration) func(context.Context) error {
+			return func(context.Context) error { delay.Store(int64(each)); return nil }
+		}
+		steps := slices.Repeat([]Step{{Growing, slowTo(10 * time.Millisecond)}, {Shrinking, slowTo(30 * time.Millisecond)}}, 2)
+		summary := summarize(t, conduct(t, Options{Plan: plan, Timing: smallTiming, Steps: steps}, CrewOptions{Lane: alone, Targets: []target.FS{view}}))
+		growing, shrinking := summary.Phase(Growing).Slowest, summary.Phase(Shrinking).Slowest
+		if growing.Wait != 20*time.Millisecond || growing.Stalled != 0 || shrinking.Stalled != 60*time.Millisecond || shrinking.Parts[1] != shrinking.Wait {
+			t.Errorf("the slowest tasks were %+v growing, and %+v shrinking", growing, shrinking)
+		}
+		if summary.Phase(After) == nil || summary.Pools[0].Windows != 2 || summary.Pools[1].Windows != 2 {
+			t.Errorf("two resizes gave the phases %+v", summary.Phases)
+		}
+	})
 }
 
 func TestTasksThatNeverGotAWorkerAreCharged(t *testing.T) {

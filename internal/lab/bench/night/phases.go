@@ -29,7 +29,7 @@ func (p Phase) Changing() bool { return p == Growing || p == NodeDown || p == Sh
 type Timing struct {
 	WarmUp time.Duration `json:"warm_up_ns"`
 	Steady time.Duration `json:"steady_ns"`
-	Peak   time.Duration `json:"peak_ns"`
+	Peak   time.Duration `json:"peak_ns"` // and between two resizes
 	// After a change, its window stays open for at least Settle, and then until the caches are warm, up to MaxSettle.
 	Settle    time.Duration `json:"settle_ns"`
 	MaxSettle time.Duration `json:"max_settle_ns"`
@@ -55,6 +55,8 @@ type CPU struct {
 	Load   time.Duration `json:"load_ns"`
 	// Machine is all that the machines running the load did, which includes any of the above that ran there.
 	Machine time.Duration `json:"machine_ns"`
+	// Stolen is how long those machines, if they are virtual, waited for their hosts' processors.
+	Stolen time.Duration `json:"stolen_ns,omitempty"`
 }
 
 // Counted is the time of the processes that belong to the run.

@@ -55,7 +55,10 @@ type PhaseSummary struct {
 	// WorstSpan is Wait for the worst Span of a change, or of the steady phase.
 	WorstSpan Spread `json:"worst_span,omitzero"`
 	// Ratio is Wait.P99 over that of the steady phase, or zero if either has no tasks.
-	Ratio      float64           `json:"p99_ratio"`
+	Ratio float64 `json:"p99_ratio"`
+	// Typical describes all its tasks, and Slowest those from the 99th percentile up.
+	Typical    MeanTask          `json:"typical"`
+	Slowest    MeanTask          `json:"slowest"`
 	Late       Spread            `json:"late"`
 	Parts      map[Part]Spread   `json:"parts"`
 	Writers    map[string]Spread `json:"writers"` // the frames part, by who wrote
@@ -291,8 +294,10 @@ func (r *run) summarize(window Window, charged []Task) PhaseSummary {
 	}
 	for _, share := range r.shares {
 		p.CPU.Load += time.Duration(samples(share.Samples).rise(window.From, window.To, func(s Sample) int64 { return int64(s.CPU.Load) }))
+		p.CPU.Stolen += time.Duration(samples(share.Samples).rise(window.From, window.To, func(s Sample) int64 { return int64(s.CPU.Stolen) }))
 		p.CPU.Machine += time.Duration(samples(share.Samples).rise(window.From, window.To, func(s Sample) int64 { return int64(s.CPU.Machine) }))
 	}
+	p.Typical, p.Slowest = r.meanTask(charged, 0), r.meanTask(charged, p.Wait.P99)
 	finished := slices.DeleteFunc(slices.Clone(charged), func(t Task) bool { return t.Unfinished })
 	p.Unfinished = len(charged) - len(finished)
 	for i, part := range Parts {
@@ -390,6 +395,8 @@ func (r *run) notes(s *Summary, records []*Record, skew time.Duration) []string 
 	for _, phase := range s.Phases {
 		compared := phase.Phase.Changing() || phase.Phase == Steady
 		note(compared && phase.Wait.Count < 100, "The %s window has only %d tasks, so its p99 is its slowest task.", phase.Phase, phase.Wait.Count)
+		note(compared && phase.CPU.Stolen*10 > phase.CPU.Machine, "In the %s window the host withheld %.0f%% of the processor time that was wanted, which slows every call.",
+			phase.Phase, 100*float64(phase.CPU.Stolen)/float64(phase.CPU.Stolen+phase.CPU.Machine))
 		note(phase.Phase.Changing() && !phase.Warm, "The %s window closed before the caches were warm.", phase.Phase)
 	}
 	return notes

@@ -21,6 +21,26 @@ type SlowTask struct {
 	Wait  time.Duration
 }
 
+// MeanTask says what some tasks waited for, on average.
+type MeanTask struct {
+	Wait    time.Duration             `json:"wait_ns"`
+	Late    time.Duration             `json:"late_ns"`
+	Parts   [len(Parts)]time.Duration `json:"parts_ns"`
+	Stalled time.Duration             `json:"stalled_ns"`
+}
+
+// meanTask describes those of the tasks that waited for at least so long.
+func (r *run) meanTask(tasks []Task, least time.Duration) (mean MeanTask) {
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t Task) bool { return r.wait(t) < least })
+	mean.Wait = spreadOf(tasks, r.wait).Mean
+	mean.Late = spreadOf(tasks, func(t Task) time.Duration { return t.Late }).Mean
+	mean.Stalled = spreadOf(tasks, func(t Task) time.Duration { return t.Stalled }).Mean
+	for i := range Parts {
+		mean.Parts[i] = spreadOf(tasks, func(t Task) time.Duration { return t.Parts[i] }).Mean
+	}
+	return mean
+}
+
 // Tails returns one for each of the phases in the shares' summary.
 func Tails(shares []*Share, s *Summary) []Tail {
 	r, tails := &run{plan: s.Plan}, make([]Tail, len(s.Phases))

@@ -78,7 +78,7 @@ func (w *worker) run(number int, due time.Duration) Task {
 		task.Parts[i] = usage.Wait
 		task.Usage.Add(usage)
 		if w.Plan.charges(part) {
-			task.Ended = w.now()
+			task.Ended, task.Stalled = w.now(), task.Stalled+usage.Stalled
 		}
 	}
 	if written {

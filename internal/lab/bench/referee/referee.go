@@ -16,6 +16,8 @@ const (
 	abandonAfter = 3 * CallLimit
 	// interruptGrace is how long callers get to finish once their context has ended.
 	interruptGrace = 2 * time.Second
+	// StallsFrom is longer than a commit takes, and shorter than a read from a bucket.
+	StallsFrom = 20 * time.Millisecond
 )
 
 // Referee judges one run. The zero Referee is ready for use, by any number of goroutines.
@@ -95,9 +97,11 @@ func (r *Referee) Each(ctx context.Context, targets []target.FS, threads, items 
 	})
 }
 
-// Usage adds up calls. Wait is the time inside them, which leaves out making and checking the data.
+// Usage adds up calls. Wait is the time inside them, which leaves out making and checking the data. Stalled is the
+// part of that in calls of StallsFrom or more.
 type Usage struct {
 	Wait    time.Duration `json:"wait_ns"`
+	Stalled time.Duration `json:"stalled_ns,omitempty"`
 	Longest time.Duration `json:"longest_ns"`
 	Calls   int64         `json:"calls"`
 	Read    int64         `json:"read_bytes"`
@@ -107,6 +111,7 @@ type Usage struct {
 // Add counts more calls.
 func (u *Usage) Add(more Usage) {
 	u.Wait += more.Wait
+	u.Stalled += more.Stalled
 	u.Longest = max(u.Longest, more.Longest)
 	u.Calls += more.Calls
 	u.Read += more.Read
@@ -149,6 +154,9 @@ func (c *Caller) end(err error) bool {
 	c.mu.Unlock()
 
 	c.usage.Add(Usage{Wait: call.Took, Longest: call.Took, Calls: 1})
+	if call.Took >= StallsFrom {
+		c.usage.Stalled += call.Took
+	}
 	if call.Took > c.longest {
 		c.longest = call.Took
 		c.referee.update(func(v *Verdict) { v.noteCall(call) })

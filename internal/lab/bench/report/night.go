@@ -184,7 +184,26 @@ func phaseTables(s *night.Summary) []*table {
 		cpu.add(name, figure(p.CPU.Nodes.Seconds()), figure(p.CPU.Mounts.Seconds()), figure(p.CPU.Store.Seconds()),
 			figure(p.CPU.Load.Seconds()), figure(p.TasksPerCPUSecond), figure(p.CPU.Machine.Seconds()))
 	}
-	return slices.DeleteFunc([]*table{waits, parts, writers, slowCalls, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
+	return slices.DeleteFunc([]*table{waits, causes(s), parts, writers, slowCalls, pauses, traffic, cpu}, func(t *table) bool { return len(t.Rows) == 0 })
+}
+
+// causes tells a window in which a few calls stalled from one in which all were slower, as on busy processors.
+func causes(s *night.Summary) *table {
+	t := &table{
+		Title:   "What a task waited for, the mean of all / of the slowest 1%",
+		Caption: fmt.Sprintf("A stall is a call of %v or more, such as one that waits for the bucket. The parts include their stalls.", referee.StallsFrom),
+		Head:    []string{"phase", "in all", "in stalls", "lateness", string(night.Start), string(night.Textures), string(night.Frames)},
+	}
+	both := func(typical, slowest time.Duration) string { return duration(typical) + " / " + duration(slowest) }
+	for _, p := range s.Phases {
+		all, last := p.Typical, p.Slowest
+		row := []string{string(p.Phase), both(all.Wait, last.Wait), both(all.Stalled, last.Stalled), both(all.Late, last.Late)}
+		for i := range slices.Index(night.Parts[:], night.Composite) {
+			row = append(row, both(all.Parts[i], last.Parts[i]))
+		}
+		t.add(row...)
+	}
+	return t
 }
 
 // subtitle says in one line what ran.
