@@ -30,9 +30,10 @@ const (
 
 // dataCache holds parts of chunks. A chunk's name never changes its bytes, so nothing here is ever revoked.
 type dataCache struct {
-	windows table[window]
-	disk    *diskcache.Cache // nil if there is none
-	inflow  inflow
+	windows   table[window]
+	disk      *diskcache.Cache // nil if there is none
+	inflow    inflow
+	streamers streamers
 	// flushed has the first windows' ids of some chunks for which readFresh has failed.
 	flushed [256]atomic.Uint64
 }
@@ -260,6 +261,18 @@ func (e *extent) view(ctx context.Context, from, to int) ([]byte, error) {
 		return nil, e.err
 	}
 	return e.data[from-e.from : to-e.from], nil
+}
+
+// isComing reports whether any of the span has yet to arrive.
+func (s *span) isComing() bool {
+	return slices.ContainsFunc(s.extents, func(e *extent) bool {
+		select {
+		case <-e.done:
+			return false
+		default:
+			return true
+		}
+	})
 }
 
 func (s *span) copyTo(ctx context.Context, buf []byte) error {

@@ -143,7 +143,7 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 	}
 	missed := first.missed || second.missed
 	f.readAhead(ctx, inode, offset, end, missed)
-	if missed || f.readOnce.Load() {
+	if missed || first.isComing() || second.isComing() {
 		defer f.noteWait(f.client.clock.Now())
 	}
 	if len(first.extents) == 1 && first.to-first.from == len(buf) {

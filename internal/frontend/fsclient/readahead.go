@@ -21,7 +21,7 @@ const (
 	longRun  = 1 << 20
 	// maxReadAhead sustains about 900 MB/s when the slowest fetches take 300 ms.
 	maxReadAhead = 256 << 20
-	// A file that is read once gets only nearAhead, so that it reuses little memory, until a read has waited for farWait.
+	// A stream gets only nearAhead, so that it reuses little memory, until a read has waited for farWait.
 	nearAhead = 16 << 20
 	farWait   = 30 * time.Millisecond
 	// One halving of the read-ahead is undone for each regrowAfter bytes read without another.
@@ -155,20 +155,28 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 	if passing {
 		ahead, fetching = room/4*3, room/4*3
 	}
-	once := f.readOnce.Load()
-	if once && !f.sourceIsFar.Load() {
-		ahead = min(ahead, nearAhead)
+	far, most := f.sourceIsFar.Load(), uint64(ahead)
+	if !far {
+		most = min(most, nearAhead)
 	}
-	from, to := f.stream.advance(&inode.Attr, offset, end, uint64(ahead), missed)
-	if once && min(windowEnd(offset), inode.Size) <= end && f.stream.ran(end) {
+	from, to := f.stream.advance(&inode.Attr, offset, end, most, missed)
+	if f.readOnce.Load() && min(windowEnd(offset), inode.Size) <= end && f.stream.ran(end) {
 		c.dropWindow(ctx, inode, offset)
 	} else if passing && windowEnd(offset) <= end && f.stream.ran(2*maxSkew) {
 		c.dropWindow(ctx, inode, offset-min(offset, maxSkew))
 	}
+	if end == inode.Size && end > minRun {
+		c.data.streamers.leave(&f.stream)
+	}
+	if from >= to {
+		return
+	}
+	shareEnd := end + c.data.streamers.share(&f.stream, from-end, to-end, uint64(ahead), c.clock.Now())
 	for ; from < to; from = windowEnd(from) {
-		if !c.data.inflow.hasRoom(fetching, c.clock.Now()) {
-			f.stream.stoppedAt(from)
-			f.loadAhead(ctx, inode, from, to)
+		if linkIsFull := !c.data.inflow.hasRoom(fetching, c.clock.Now()); linkIsFull || from >= shareEnd {
+			if f.stream.stoppedAt(from); linkIsFull || far {
+				f.loadAhead(ctx, inode, from, to)
+			}
 			return
 		}
 		if _, err := c.want(ctx, inode, from, min(windowEnd(from), to), forAhead, nil); err != nil {
@@ -178,7 +186,7 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 	}
 }
 
-// loadAhead has the nodes fetch the chunks that begin in a range for which the link has no room yet. The wait for the bucket
+// loadAhead has the nodes fetch the chunks that begin in a range for which the link or the cache has no room yet. The wait for the bucket
 // then passes meanwhile.
 func (f *File) loadAhead(ctx context.Context, inode *fsop.Inode, from, to uint64) {
 	s := &f.stream

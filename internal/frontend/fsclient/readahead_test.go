@@ -2,12 +2,14 @@ package fsclient_test
 
 import (
 	"bytes"
+	"fmt"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/lab/pattern"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -43,6 +45,38 @@ func TestAStreamLargerThanTheCacheFetchesEachByteOnce(t *testing.T) {
 		fatal(err)
 		if fetched := c.Stats().FetchedBytes; !bytes.Equal(got, want) || fetched != size {
 			t.Errorf("%d bytes were fetched for %d, or wrong ones", fetched, size)
+		}
+	})
+}
+
+func TestStreamsThatShareACacheFetchEachByteOnce(t *testing.T) {
+	withFreshFile(t, func(t *testing.T, f *freshFile) {
+		const streams, size, piece = 4, 12 << 20, 1 << 20
+		ctx, want := t.Context(), make([]byte, size)
+		pattern.Stream(1).Fill(want, 0)
+		writer, _ := f.reader()
+		reader, err := f.cluster.ClientWith(ctx, "player", fsclient.Options{Zone: "a", CacheBytes: 24 << 20})
+		f.check(err)
+		defer reader.Close()
+		var files []*fsclient.File
+		for i := range streams {
+			attr, err := writer.Create(ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFREG | 0o644})
+			f.check(err)
+			_, err = writer.Open(attr.Ino).Write(ctx, fsop.User{}, want, 0)
+			f.check(err)
+			files = append(files, reader.Open(attr.Ino))
+		}
+		time.Sleep(5 * time.Second) // The files get leases again.
+		got := make([]byte, piece)
+		for at := 0; at < size; at += piece {
+			for _, file := range files {
+				if _, err := file.Read(ctx, got, uint64(at)); err != nil || !bytes.Equal(got, want[at:][:piece]) {
+					t.Fatalf("the read at %d is wrong: %v", at, err)
+				}
+			}
+		}
+		if fetched := reader.Stats().FetchedBytes; fetched < streams*size || fetched > streams*size*105/100 {
+			t.Errorf("%d bytes were fetched for %d", fetched, streams*size)
 		}
 	})
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/bench/micro"
 )
 
+// What has just been written has a fifth of a full cache, and a zone has two nodes.
+const cachePerStream, leastCacheDisk = 4, 256 << 20
+
 func allCommand() *cobra.Command {
 	command, f := loadsCommand("all", "Run the workloads that are compared with other file systems, into one table", micro.All()...)
 	command.Example = `  shoal bench all --name new
@@ -29,6 +32,8 @@ func allCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("name", "json")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		command.SilenceUsage = true
+		// A peer reads from its own disks. With smaller caches, first-read would time the stand-in for the bucket.
+		f.site.cluster.CacheDisk = max(cachePerStream*f.options.Bytes, leastCacheDisk)
 		if len(*rows) > 0 {
 			f.workloads, err = chooseRows(*rows)
 		}

@@ -20,6 +20,8 @@ type named struct {
 	whole chunk.Summed
 	queue queue      // that it starts in
 	zone  ident.Zone // whose holder it is pushed to. Without one, it goes to its first holder
+	// inMemory stands for whole, which is to be taken from the memory if it is still there.
+	inMemory bool
 }
 
 func (n named) size() int { return len(n.whole.Data) + len(n.whole.Sums) }

@@ -34,6 +34,7 @@ const (
 type disk struct {
 	dir       string
 	capacity  int64
+	memory    *memory
 	backlog   *backlog
 	guides    *guides
 	longReads chan struct{} // has a value for each that is under way
@@ -58,9 +59,9 @@ type disk struct {
 	segments map[segmentNumber]*segment
 }
 
-func openDisk(dir string, capacity, memory int64, log *slog.Logger) *disk {
+func openDisk(dir string, capacity int64, memory *memory, log *slog.Logger) *disk {
 	d := &disk{
-		dir: dir, capacity: capacity, backlog: newBacklog(diskBacklogBytes), guides: newGuides(capacity, memory),
+		dir: dir, capacity: capacity, memory: memory, backlog: newBacklog(diskBacklogBytes), guides: newGuides(capacity, memory.capacity),
 		longReads: make(chan struct{}, mostLongReads), log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
 	}
 	d.spare.Store(descriptorShare())
@@ -145,8 +146,13 @@ func (d *disk) size() (bytes int64, records int) {
 	return bytes, records
 }
 
-// put queues a write. A run block replaces any record of its name, and a chunk does not.
-func (d *disk) put(item named) { d.backlog.add(item) }
+// put queues a write. A run block replaces any record of its name, and a chunk does not. If too many bytes are waiting,
+// only the chunk's name does, so a burst is lost only once it has outgrown the memory too.
+func (d *disk) put(item named) {
+	if !d.backlog.add(item) && item.queue != metadata {
+		d.backlog.add(named{name: item.name, queue: item.queue, inMemory: true})
+	}
+}
 
 // noteUse counts a use of a record that was served from memory. It never blocks.
 func (d *disk) noteUse(name chunk.Name) { d.backlog.add(named{name: name}) }

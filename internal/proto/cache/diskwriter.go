@@ -17,6 +17,9 @@ func (d *disk) writeBatch(batch []named) {
 		}
 	}
 	for _, item := range batch {
+		if item.inMemory {
+			item.whole, _ = d.memory.peek(item.name)
+		}
 		if item.queue != metadata {
 			record, _ := d.lookUp(item.name) // the write meets any error again
 			if record.segment != nil && item.size() == 0 {

@@ -48,6 +48,8 @@ type errand struct {
 	reach   reach
 	into    queue // of the memory
 	forTile bool  // a tile has added it to the debt
+	// overtaken means that its reader needs only a few blocks, which it gets apart if the chunk must be put together.
+	overtaken bool
 }
 
 // flight is one fetch, which all who miss the same chunk wait for. An owner's fetch has a location, and so is apart
@@ -122,6 +124,7 @@ func (s *Service) fetchBlocks(ctx context.Context, wanted fillRequest, first, co
 			}
 		}
 	}
+	how.overtaken = how.forTile || first == 0 && count <= borrowedBlocks
 	f, err := s.join(ctx, wanted, &how, full)
 	if how.forTile && (err != nil || f.errand != &how) {
 		s.tiles.refund(0)
@@ -130,7 +133,7 @@ func (s *Service) fetchBlocks(ctx context.Context, wanted fillRequest, first, co
 		return chunk.Summed{}, err
 	}
 	defer s.local.memory.get(wanted.Name, first, count) // counts as its use
-	if tile {
+	if count <= borrowedBlocks {
 		return s.awaitTile(ctx, f, wanted.Name, first, count)
 	}
 	whole, err := f.wait(ctx)

@@ -78,7 +78,7 @@ func (s *Service) isInLog(ctx context.Context, name chunk.Name) bool {
 // askOwner returns a chunk's place in a pack, or else its bytes. If those fail their checksums, the error is errBadCopy.
 // The packed parts of a changed or cloned chunk come from the bucket too, unless a reader would wait for that.
 func (s *Service) askOwner(ctx context.Context, name chunk.Name, f *flight) (chunk.Location, chunk.Summed, error) {
-	fromPacks := f.reach == ownZone || f.forTile
+	fromPacks := f.reach == ownZone || f.overtaken
 	for refer := true; ; refer = false {
 		var reply *fsop.LocateReply
 		var payload []byte
@@ -103,7 +103,7 @@ func (s *Service) askOwner(ctx context.Context, name chunk.Name, f *flight) (chu
 			s.fromOwner.Add(1)
 			return chunk.Location{}, whole, nil
 		}
-		if f.forTile {
+		if f.overtaken {
 			f.announce(chunk.Location{}, int(reply.Length))
 		}
 		if data, _ := s.watchdog.callFresh(ctx, fsop.ReadNear, reply.Near, &fsop.FreshRequest{Name: name, Length: reply.Length, FromPacks: fromPacks}, nil); data != nil {

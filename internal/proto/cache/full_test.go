@@ -55,3 +55,18 @@ func TestWhatIsToBeKeptWaitsForADiskThatIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstReachesTheDiskFromMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks, size = 12, 10_000
+		l := openLocal(t, LocalOptions{Dir: t.TempDir(), DiskBytes: 1 << 30})
+		l.disk.backlog.limit = size // Names fit, and no chunk does.
+		putAll(l, 0, chunks, size)
+		for n := range chunks {
+			l.memory.drop(testName(n))
+		}
+		if hits := readAll(t, l, 0, chunks, size); hits != chunks {
+			t.Errorf("the disk has %d of %d chunks", hits, chunks)
+		}
+	})
+}

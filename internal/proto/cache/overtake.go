@@ -13,7 +13,7 @@ import (
 // overtakes that queue, by a GET of only its own blocks.
 const (
 	// A tile waits overtakeAfter for its chunk, which is longer than a bucket usually takes. It does not wait if more than
-	// promptFlights chunks share the link.
+	// promptFlights chunks share the link, or if the last one took longer than that.
 	overtakeAfter = 250 * time.Millisecond
 	promptFlights = 4
 	// mostOvertaking is how many tiles overtake one chunk at once. The rest of a crowd waits for it.
@@ -42,10 +42,12 @@ func (s *Service) fromPackInTurn(ctx context.Context, f *flight, name chunk.Name
 			return chunk.Summed{}, context.Cause(ctx)
 		}
 	}
+	began := time.Now()
+	defer func() { s.chunksAreLate.Store(time.Since(began) > overtakeAfter) }()
 	return s.fromPack(ctx, name, location)
 }
 
-// awaitTile returns a tile from its chunk's flight or from its own GET, whichever is first.
+// awaitTile returns a tile or a header from its chunk's flight or from its own GET, whichever is first.
 func (s *Service) awaitTile(ctx context.Context, f *flight, name chunk.Name, first, count int) (chunk.Summed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var own chunk.Summed
@@ -70,7 +72,10 @@ func (s *Service) overtake(ctx context.Context, f *flight, name chunk.Name, firs
 	case <-ctx.Done():
 		return chunk.Summed{}, false
 	}
-	if f.length == 0 && len(s.places) <= promptFlights && clock.Sleep(ctx, overtakeAfter) != nil || !within(&f.overtaking, mostOvertaking) {
+	if max(f.length, int(f.location.Length)) <= smallChunkBytes && first == 0 {
+		return chunk.Summed{}, false // The flight has little more to bring.
+	}
+	if prompt := len(s.places) <= promptFlights && !s.chunksAreLate.Load(); f.length == 0 && prompt && clock.Sleep(ctx, overtakeAfter) != nil || !within(&f.overtaking, mostOvertaking) {
 		return chunk.Summed{}, false
 	}
 	defer f.overtaking.Add(-1)

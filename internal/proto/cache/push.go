@@ -32,16 +32,27 @@ var (
 	leaveStepBytes = limit.Declare("bytes in a step of a leaving cache", 32<<20, 16<<10)
 )
 
-// Insert sends a whole chunk that has just been written to its holder in this zone, in the background. It never blocks, and
-// drops the chunk if too many are waiting. Nobody may change the chunk afterwards.
+// Insert sends a whole chunk that has just been written to its holder in this zone, in the background. It never blocks. If too
+// many are waiting, it is Hold. Nobody may change the chunk afterwards.
 func (s *Service) Insert(name chunk.Name, whole chunk.Summed) {
-	s.enqueue(named{name: name, whole: whole, queue: expected, zone: s.self.zone})
+	if !s.enqueue(named{name: name, whole: whole, queue: expected, zone: s.self.zone}) {
+		s.Hold(name, whole)
+	}
 }
 
-func (s *Service) enqueue(item named) {
-	if !s.inserts.add(item) {
+// Hold caches a chunk that has just been written on this node, which owns its file. That takes nothing of the link, and a
+// reader asks the owner before it turns to the bucket.
+func (s *Service) Hold(name chunk.Name, whole chunk.Summed) {
+	if whole = whole.Clone(); whole.Check(name) == nil { // The copy frees the rest of its pack, which may have lost blocks.
+		s.local.putIn(name, whole, expected, expected)
+	}
+}
+
+func (s *Service) enqueue(item named) (taken bool) {
+	if taken = s.inserts.add(item); !taken {
 		s.droppedInserts.Add(1)
 	}
+	return taken
 }
 
 // YieldTo has the chunks that wait for other nodes stay here while busy reports that the link has better things to carry.

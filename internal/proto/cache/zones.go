@@ -78,6 +78,7 @@ func (s *Service) claim(name chunk.Name) bool {
 }
 
 // lenders returns the other nodes that may have a chunk, the likeliest first: those of this node's zone, and the rest.
+// The file's owner comes last of all, in any zone, since it has only what it could not send to a holder.
 func (s *Service) lenders(p *placement, name chunk.Name) (near, far []*member) {
 	hash := placeHash(name)
 	for _, m := range append(p.caching.holders(hash), s.history.holders(hash, p)...) {
@@ -88,6 +89,11 @@ func (s *Service) lenders(p *placement, name chunk.Name) (near, far []*member) {
 		if m.name != s.self.name && !slices.ContainsFunc(*list, func(other *member) bool { return other.name == m.name }) {
 			*list = append(*list, m)
 		}
+	}
+	owner, _ := p.table.Owners(name.Ino.Shard())
+	isOwner := func(m *member) bool { return m.addr == owner }
+	if m := p.all.best(hash, isOwner); m != nil && m.name != s.self.name && !slices.ContainsFunc(near, isOwner) && !slices.ContainsFunc(far, isOwner) {
+		far = append(far, m)
 	}
 	return near, far
 }

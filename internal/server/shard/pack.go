@@ -169,12 +169,13 @@ func (o flusher) fillPack(ctx context.Context, recipes []packRecipe) (*tier.Pack
 // after the commit would go to the bucket. A layer's name stands for these bytes only once they are committed, so the layers
 // are sent then.
 func (o flusher) offerToCache(pack *tier.Pack, recipes []packRecipe, committed bool) {
-	if o.host.Journal.Congested() {
-		return // The copies would take as much of a link as the PUT.
+	offer := o.host.Cache.Insert
+	if o.host.Journal.Congested() { // The copies would take as much of a link as the PUT.
+		offer = o.host.Cache.Hold
 	}
 	for i, entry := range pack.Entries() {
 		if entry.Name.Cache = o.cacheID(); !recipes[i].unlinked && !recipes[i].past && entry.Name.IsLayer() == committed {
-			o.host.Cache.Insert(entry.Name, entry.Summed)
+			offer(entry.Name, entry.Summed)
 		}
 	}
 }
