@@ -87,6 +87,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Tiles from a disk, and from the bucket](tiles-from-disk.md). When should a tile bring in its whole chunk?
 - [Reading the cache disk directly](direct-cache-reads.md). What does a tile from the disk cost a node?
 - [Long reads](streams.md). How does a stream get past one connection's speed?
+- [What slow reads were waiting for](slow-fetches.md). Why did new frames and textures come from the bucket?
 - [Warm evenings](warm-evenings.md). How do night nodes with empty disks get the hot set?
 - [A cache on the worker's disk](worker-disk-cache.md). How does a second task avoid fetching the shot again?
 - [A cache disk that fills, and who gets its room](cache-disk.md). Where does the disk cache's index live, and what is evicted?
