@@ -81,5 +81,8 @@ var ReplacedCredential = Gate{6, "replacing a mount's credential"}
 // StampedSectors lets a journal answer after one sync. Release 0.5.0 cannot open a folder that has them.
 var StampedSectors = Gate{6, "stamping the journals' sectors"}
 
+// StatAhead is a request for an inode that recalls nothing. A node of 0.5.0 would take it for an ordinary one.
+var StatAhead = Gate{6, "fetching inodes ahead"}
+
 // Watching is a request that a node of 0.5.0 would refuse.
 var Watching = Gate{6, "watching for changes"}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -152,7 +153,10 @@ func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64, readIn time
 	}
 	ino, inode := reply.Entry.Ino, reply.Inode
 	if inode == nil {
-		stat, err := call(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino})
+		if !level.StatAhead.Open(c.Level()) {
+			return
+		}
+		stat, err := call(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino, Ahead: true})
 		if err != nil {
 			return
 		}

@@ -3,9 +3,11 @@ package fsclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 )
@@ -29,11 +31,15 @@ func (c *Client) Contents(ctx context.Context, ino ident.Ino) (fsop.Inode, Lease
 
 // LeaseContents returns a regular file's DataVersion, leased under its DataKey.
 func (c *Client) LeaseContents(ctx context.Context, ino ident.Ino) (ident.Pos, Lease, error) {
-	key := fsop.DataKey(ino)
-	if packed, held := c.meta.contents.leased(c.holder, uint64(ino), key); packed != nil {
+	return c.leaseContents(ctx, fsop.InodeRequest{Ino: ino, Data: true})
+}
+
+func (c *Client) leaseContents(ctx context.Context, req fsop.InodeRequest) (ident.Pos, Lease, error) {
+	key := fsop.DataKey(req.Ino)
+	if packed, held := c.meta.contents.leased(c.holder, uint64(req.Ino), key); packed != nil {
 		return packed.attr.dataVersion, held, nil
 	}
-	inode, granted, err := c.fetchInode(ctx, fsop.InodeRequest{Ino: ino, Data: true})
+	inode, granted, err := c.fetchInode(ctx, req)
 	return inode.DataVersion, granted.Lease(key), err
 }
 
@@ -78,9 +84,17 @@ func (c *Client) cachedInode(ino ident.Ino) (*packedInode, Lease) {
 	return c.meta.inodes.leased(c.holder, uint64(ino), fsop.AttrKey(ino))
 }
 
+// errNotAhead ends a request with Ahead that might have recalled a write lease. A program that has joined it then sends its own.
+const errNotAhead = syscall.EINTR
+
 func (c *Client) fetchInode(ctx context.Context, req fsop.InodeRequest) (fsop.Inode, lease.Granted, error) {
-	req.Holder = c.id
+	if req.Holder = c.id; req.Ahead && !level.StatAhead.Open(c.Level()) {
+		return fsop.Inode{}, lease.Granted{}, errNotAhead
+	}
 	reply, granted, err := callLeased(ctx, c, fsop.Stat, req.Ino.Shard(), &req, func(r *fsop.StatReply) fsop.Grant { return r.Grant })
+	if req.Ahead && errors.Is(err, syscall.EAGAIN) {
+		err = errNotAhead
+	}
 	if err != nil {
 		return fsop.Inode{}, granted, err
 	}

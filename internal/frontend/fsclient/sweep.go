@@ -221,7 +221,7 @@ func (s *scout) fetchFile(w *sweep, ino ident.Ino) {
 	if packed == nil {
 		w.credit--
 		s.fly(0, func(ctx context.Context) func() {
-			_, held, _ := c.Stat(ctx, ino)
+			_, held, _ := c.inode(ctx, fsop.InodeRequest{Ino: ino, Ahead: true})
 			return func() {
 				if w.goal != inodes && held != (Lease{}) {
 					w.files = append(w.files, ino)
@@ -267,7 +267,7 @@ func (s *scout) lacksSomeOf(file *fsop.Inode) bool {
 // takeSparePages reports whether it has had to ask.
 func (s *scout) takeSparePages(ino ident.Ino) bool {
 	return s.client.sparePages(ino) == Lease{} && s.fly(0, func(ctx context.Context) func() {
-		_, _, _ = s.client.LeaseContents(ctx, ino)
+		_, _, _ = s.client.leaseContents(ctx, fsop.InodeRequest{Ino: ino, Data: true, Ahead: true})
 		return func() {}
 	})
 }

@@ -41,6 +41,9 @@ type InodeRequest struct {
 	// Walks says that a path only goes through the directory. The owner then need not wait for a transaction on its entries.
 	// Unless it grants KindAttr, only the attributes of KindAccess are sure to be current.
 	Walks bool
+	// Ahead says that no program has asked for the file. The owner then gives EAGAIN in place of recalling a write lease,
+	// whose holder would lose its writes if it were cut off just now. It needs level.StatAhead.
+	Ahead bool
 }
 
 // StatReply may grant KindAttr, KindAccess of a directory, and KindData if that was asked for.

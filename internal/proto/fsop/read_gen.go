@@ -346,8 +346,8 @@ func (z *FreshRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -360,6 +360,7 @@ func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Data)
 	o = msgp.AppendBool(o, z.Walks)
+	o = msgp.AppendBool(o, z.Ahead)
 	return
 }
 
@@ -404,6 +405,14 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ahead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -418,7 +427,7 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InodeRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

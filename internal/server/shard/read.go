@@ -10,6 +10,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/limit"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
@@ -116,6 +117,9 @@ func (o *owner) lookup(ctx context.Context, req *fsop.LookupRequest) (*fsop.Look
 	})
 }
 
+// RuleGuessesRecallNothing keeps a writer that is cut off from losing its lease over a file that no program has used.
+var RuleGuessesRecallNothing = rule.Declare("fetching ahead recalls no write lease")
+
 // stat returns an inode, and leases its bytes too if the request asks for that.
 func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
@@ -147,6 +151,9 @@ func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatRep
 	}
 	err := o.commits.Glance(ctx, read)
 	if _, leased := errors.AsType[*namespace.WriteLeasedError](err); leased {
+		if req.Ahead && RuleGuessesRecallNothing.Kept() {
+			return nil, syscall.EAGAIN
+		}
 		err = o.viewBytes(ctx, read)
 	}
 	return reply, err
