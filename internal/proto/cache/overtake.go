@@ -18,7 +18,7 @@ const (
 	promptFlights = 4
 	// mostOvertaking is how many tiles overtake one chunk at once. The rest of a crowd waits for it.
 	mostOvertaking = 8
-	// tileTurns is how many GETs of whole chunks tiles run at once. That leaves half of the tier's lane to other reads.
+	// tileTurns is how many GETs of whole chunks tiles and headers run at once. That leaves half of the tier's lane to other reads.
 	tileTurns = 32
 	// mostTileFlights bounds the queue for those turns. Beyond it a tile fetches only its blocks.
 	mostTileFlights = 8 * tileTurns
@@ -34,7 +34,7 @@ func (f *flight) announce(location chunk.Location, length int) {
 
 // fromPackInTurn is fromPack for a flight.
 func (s *Service) fromPackInTurn(ctx context.Context, f *flight, name chunk.Name, location chunk.Location) (chunk.Summed, error) {
-	if f.announce(location, 0); f.forTile {
+	if f.announce(location, 0); f.forTile || f.overtaken && location.Length > smallChunkBytes {
 		select {
 		case s.tileTurns <- struct{}{}:
 			defer func() { <-s.tileTurns }()
@@ -72,8 +72,9 @@ func (s *Service) overtake(ctx context.Context, f *flight, name chunk.Name, firs
 	case <-ctx.Done():
 		return chunk.Summed{}, false
 	}
-	if max(f.length, int(f.location.Length)) <= smallChunkBytes && first == 0 {
-		return chunk.Summed{}, false // The flight has little more to bring.
+	// A header cannot do without its flight as a tile can, so it must wait if a scan is not to queue chunks without end.
+	if first == 0 && (max(f.length, int(f.location.Length)) <= smallChunkBytes || len(s.places) >= mostTileFlights) {
+		return chunk.Summed{}, false
 	}
 	if prompt := len(s.places) <= promptFlights && !s.chunksAreLate.Load(); f.length == 0 && prompt && clock.Sleep(ctx, overtakeAfter) != nil || !within(&f.overtaking, mostOvertaking) {
 		return chunk.Summed{}, false
