@@ -31,3 +31,36 @@ So all three grow about as the links do. Bare TCP was timed with all 24 sending 
 **A quarter of what the nodes sent was never read.** Every large read was then a run of 4 MiB, and read-ahead overshot its end. Studios mostly read such files whole, so the workload now does that in half of its visits, and reads a run in an eighth. The waste is still a fault of the client.
 
 At 195 MB/s a node, the peak needs more than the 96 nodes that we had planned. The next run has 168, so that three quarters of them could nearly carry it.
+
+## The whole peak, on 168 nodes
+
+This ran 7ad59548 once, on 342 machines: 168 nodes of 4 cores, 24 stores, and 150 machines with about 4,000 Go clients. No mount took part. The hot set was 75 GiB, which is five times a zone's memory caches.
+Reads and look-ups were held to a rate just over the target. Render night's light tasks wrote 58 full-size frames a second, and other machines read each one. After 110 s a quarter of the nodes were drained, which took 34 s. Soon afterwards another lost its power.
+
+| | the target | over the five minutes | before the drain | in the 40 s of the drain | with 125 nodes |
+| --- | --- | --- | --- | --- | --- |
+| Read by programs from the hot set, GB/s | 25 | **25.0** | | | |
+| Sent by nodes for all reads, GB/s | | 28.2 | 29.6 | 27.4 | 27.3 |
+| Read from the cache disks, GB/s | | 24.1 | 25.2 | 23.6 | 23.2 |
+| Look-ups a second, at the nodes | 300,000 | **301,000** | | | |
+| Sent by clients, mostly frames, GB/s | 1 | **0.95** | 1.05 | 0.92 | 0.87 |
+| Bytes read across a zone | under 5% | **1.0%** | 0.7% | 3.2% | 0.6% |
+| Read from the bucket, GB/s | | 0.3 | 0.2 | 0.9 | 0.2 |
+
+The programs' figure includes what their own caches answered, which we put at under a tenth. The nodes' includes read-ahead that was never read. The look-ups changed nothing, and the only changes were the frames' 40,000 writes a second.
+
+**Nothing was stale, corrupt or lost, and no call failed. The gate of 10 s did not hold:** nine calls on four machines took longer, out of about 17 million reads and 90 million look-ups. The slowest that the nodes traced took 12.3 s.
+
+| | took | typical and slowest 1% | the machines were | the last were last because |
+| --- | --- | --- | --- | --- |
+| A visit to the hot set | | 0.40 s, 4.6 s | Nodes sent 209 MB/s each, and then 253. They used 2.2 of 4 cores, half of that in the tunnel, and lost 0.5 to their hosts | A client waited for one node's connection, and asked no other |
+| A look-up | | 11 ms, 0.32 s | waiting behind the reads in their tunnels | |
+| A task with its frame | | about 20 s, over 80 s | waiting, as each of its writes crossed full links twice | |
+
+So the links were the limit. Bare TCP, timed for 8 s just after the machines had started, gave only 188 MB/s on average, and from 35 to 379. The nodes later sent more than that, so we give no share of it.
+
+### What went wrong
+
+- **Our load fell short of frames.** Nine of the 150 shares of render night were ready too late, and 57 ended early when a process had filled its part of too small a `--frame-room`. Thirteen more could not audit, since their only address was a drained node's. So only 71 audited their frames, and the last two minutes had about 3,700 clients.
+- **Nodes were taken out of service 99 times,** and 16 of the last 125 were out at the end. In 68 of those the reason given was a slow journal. Two such machines had really lost most of their processors. Another's bare syncs took 0.4 ms, and only its link was full.
+- **The warm-up failed the gate badly,** with 164 calls of up to 70 s. One store machine was starved, so the objects that it held trickled, for every node alike. We first suspected the fetching from an old owner's journal, and read that code in vain.

@@ -31,7 +31,7 @@ export AWS_EC2_METADATA_DISABLED=true AWS_ACCESS_KEY_ID=x AWS_SECRET_ACCESS_KEY=
 among() {
 	read -ra hosts <<<"$1"
 	for place in "${!hosts[@]}"; do
-		zone=${zones[place % 3]} addr=${days[place % ${#days[@]}]}:7460 length=${#hosts[@]}
+		zone=${zones[place % 3]} addr=${days[place % ${#days[@]}]}:7460,${days[0]}:7460 length=${#hosts[@]}
 		if [[ ${hosts[place]} == "$me" ]]; then return 0; fi
 	done
 	return 1
