@@ -27,6 +27,6 @@
 | A flushed file with two names was lost once after a salvage, with a half-done link and rename and then a removal (the same tester) | One way to that was found by reasoning, reproduced and [fixed](what-a-salvage-must-tell.md#a-purge-that-asked-only-the-last-name). The tester's own steps were not kept, so it may have had another cause |
 | If shard 0's objects and the watermarks are both gone, a salvage gives a root of mode 1777 and says that flushed data is kept (a tester of the fixes, a model) | Fixed. Nothing then shows whether the shard ever had a checkpoint, so the salvage now asks for `--start-empty 0`, which gives mode 700 (`fsck.TestARootThatIsLostWithTheWatermarksIsNotOpenedToAll`). Any other shard without objects is still taken for one that was never used |
 | A stop by SIGTERM took 102 s when one node of six could store (the tester of the last fixes, a model) | Fixed, as [X63](bugs/X63-a-stop-waits-between-witnesses.md) |
-| `metrics.TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed` once found no unreadable shard, under the race detector | Open. The status agreed with the calls, so only the staging failed: probably the data had been copied within the 7 s of the drain. It passed 86 repeats without the race detector, and the 45 that we counted had 5 to 11 such shards. With it, 1 of 44 failed. The test is unchanged. |
+| `metrics.TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed` once found no unreadable shard, under the race detector | The test's staging was wrong. We guessed that the data had been copied within the drain's 7 s, but a trace showed no copy. The new owner keeps what it has read ahead from a replica for a minute, and the test waited 40 s, so about half of the stranded shards stayed readable, and rarely all. It now waits out the minute, picks leavers that strand a shard, and wants the exact count. |
 
 [Later leads](leads-recovery.md) concern backups, salvages and upgrades.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/metrics"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -122,9 +124,28 @@ func TestShardsThatCannotCommitAreNotCalledServed(t *testing.T) {
 	})
 }
 
+// twoOfEachZone returns six nodes, and the number of shards that have no replica elsewhere. The first shard is one of those.
+func (f farm) twoOfEachZone() (names []ident.NodeName, stranded int) {
+	c := f.Joined("n0").Config()
+	stays := map[ident.Zone]ident.Volume{}
+	for _, n := range c.Nodes {
+		if _, taken := stays[n.Zone]; taken || c.Shards[0].Newest().Replica(n.Volume) != nil {
+			names = append(names, n.Name)
+		} else {
+			stays[n.Zone] = n.Volume
+		}
+	}
+	for _, shard := range c.Shards {
+		if !slices.ContainsFunc(shard.Newest().Replicas, func(r config.Replica) bool { return stays[r.Zone] == r.Volume }) {
+			stranded++
+		}
+	}
+	return names, stranded
+}
+
 func TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed(t *testing.T) {
 	onFarm(t, func(f farm) {
-		leavers := []ident.NodeName{"n3", "n4", "n5", "n6", "n7", "n8"}
+		leavers, stranded := f.twoOfEachZone()
 		for _, name := range f.Names(simcluster.AllNodes) {
 			f.SetProxy(name, func(bodyBytes int) error {
 				if bodyBytes >= 64<<10 {
@@ -141,14 +162,14 @@ func TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed(t *testing.T) {
 		for _, name := range leavers {
 			f.Kill(simcluster.Target(name))
 		}
-		time.Sleep(20 * time.Second) // by which the packs that had been read are given up
+		time.Sleep(65 * time.Second) // by which the packs that had been read are given up, and the minute of the owners' read-ahead is over
 		for _, name := range f.Names(simcluster.AllNodes) {
 			f.SetProxy(name, func(int) error { return nil })
 		}
 		time.Sleep(20 * time.Second)
 		status := f.agree()
-		if status.UnreadableShards == 0 || status.UnreadableShards != status.UnservedShards || !strings.Contains(fmt.Sprint(status.Waiting), "waiting for node n") {
-			f.Errorf("%d of %d unserved shards cannot be read, and wait so: %q", status.UnreadableShards, status.UnservedShards, status.Waiting)
+		if status.UnreadableShards != stranded || status.UnreadableShards != status.UnservedShards || !strings.Contains(fmt.Sprint(status.Waiting), "waiting for node n") {
+			f.Errorf("%d of %d unserved shards cannot be read, not %d, and wait so: %q", status.UnreadableShards, status.UnservedShards, stranded, status.Waiting)
 		}
 
 		f.Start(simcluster.AllNodes)
