@@ -54,7 +54,7 @@ func isCutOffUtility(client *fsclient.Client, r *request) bool {
 	if _, lease := client.CachedAttr(client.Facts().Root); lease.Until() > leaseClock.Now().Add(utilityWait) {
 		return false
 	}
-	if !isDFAtRoot(r) && !r.Thread().RunsUtility("umount", "unmount") {
+	if name := r.Thread().Name(); (name != "df" || !isDFAtRoot(r)) && (name != "umount" || !r.Thread().RunsUtility(name, "unmount")) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), utilityWait)

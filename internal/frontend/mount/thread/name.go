@@ -16,8 +16,8 @@ import (
 
 // Name returns the start of the name of the thread's program, or nothing. A program may give itself any.
 func (id ID) Name() string {
-	name, _ := id.read("comm")
-	return strings.TrimSuffix(string(name), "\n")
+	var buf [64]byte
+	return string(bytes.TrimSuffix(comms.whole(id, buf[:]), []byte("\n")))
 }
 
 // largestUtility bounds the search of a program's file.

@@ -17,7 +17,23 @@ type keptFiles struct {
 	}
 }
 
-var calls, statuses = &keptFiles{name: "syscall"}, &keptFiles{name: "status"}
+var (
+	calls, statuses = &keptFiles{name: "syscall"}, &keptFiles{name: "status"}
+	// Each walk through a folder that keeps changing reads these.
+	stacks, comms = &keptFiles{name: "stack"}, &keptFiles{name: "comm"}
+)
+
+// whole is ID.read, which needs no memory of its own if the text fits a buffer. It returns nothing for a file that it cannot read.
+func (k *keptFiles) whole(id ID, buf []byte) []byte {
+	length, err := k.read(id, buf)
+	if err != nil {
+		return nil
+	} else if length < len(buf) {
+		return buf[:length]
+	}
+	text, _ := id.read(k.name)
+	return text
+}
 
 func (k *keptFiles) read(id ID, buf []byte) (int, error) {
 	p := &k.slots[int(id)%len(k.slots)]

@@ -26,7 +26,8 @@ const (
 
 // Stage returns that of a thread which is asleep in its call.
 func (id ID) Stage() Stage {
-	stack, _ := id.read("stack")
+	var buf [2048]byte
+	stack := stacks.whole(id, buf[:])
 	isIn := func(function string) bool {
 		return bytes.Contains(stack, []byte(" "+function+"+")) || bytes.Contains(stack, []byte(" "+function+"."))
 	}
