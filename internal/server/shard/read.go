@@ -123,8 +123,14 @@ var RuleGuessesRecallNothing = rule.Declare("fetching ahead recalls no write lea
 // stat returns an inode, and leases its bytes too if the request asks for that.
 func (o *owner) stat(ctx context.Context, req *fsop.InodeRequest) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
+	var arrival commit.Arrival
 	read := func(v commit.View) error {
 		inode, err := v.Inode(req.Ino)
+		if _, early := errors.AsType[*commit.EarlyError](err); early {
+			if _, _, notAFolder := v.Lookup(req.Ino, "."); notAFolder == nil {
+				inode, err = o.commits.AsOf(&arrival, v).Inode(req.Ino)
+			}
+		}
 		if _, held := errors.AsType[*namespace.HeldError](err); held && req.Walks {
 			if dir, _, err := v.Lookup(req.Ino, "."); err == nil && !dir.IsImmutable() { // A kernel would keep an immutable one's.
 				reply.Inode, reply.Grant = fsop.Inode{Attr: dir}, o.grant(v, req.Holder, fsop.AccessKey(req.Ino))
@@ -168,7 +174,11 @@ var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 1
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
 	o.host.folders.note(req.Dir)
 	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
+	var arrival commit.Arrival
 	err := o.commits.Glance(ctx, func(v commit.View) (err error) {
+		if !req.Inodes && !req.Settled {
+			v = o.commits.AsOf(&arrival, v)
+		}
 		if reply, err = o.host.listings.list(v, o.epoch, req.Dir, req.After, most); err != nil {
 			return err
 		}

@@ -88,6 +88,8 @@ func (s *pendingSet) contended(key fsop.Key) *clock.Instant {
 type EarlyError struct {
 	key    fsop.Key
 	record *Record
+	// passesLater is set if the read will wait for no later record.
+	passesLater bool
 }
 
 func (*EarlyError) Error() string { return "a change may have been answered early" }
@@ -95,7 +97,7 @@ func (*EarlyError) Error() string { return "a change may have been answered earl
 // settled is a reader's namespace.View.Settled.
 func (s *pendingSet) settled(key fsop.Key) error {
 	if r := s.early[key]; r != nil && RuleAwaitEarly.Kept() {
-		return &EarlyError{key, r}
+		return &EarlyError{key: key, record: r}
 	}
 	return nil
 }

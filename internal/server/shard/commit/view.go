@@ -35,7 +35,7 @@ func (p *Pipeline) View(ctx context.Context, read func(View) error) error {
 	arrived := p.clock.Now()
 	err := p.Inspect(ctx, func() error {
 		err := read(View{View: p.visibleTo(arrived), Waited: p.clock.Now().Sub(arrived)})
-		if early, is := errors.AsType[*EarlyError](err); is {
+		if early, is := errors.AsType[*EarlyError](err); is && !early.passesLater {
 			awaited = append(awaited, early.key)
 			p.pending.awaited[early.key]++
 			*p.pending.contended(early.key) = p.clock.Now().Add(contendedFor)
