@@ -180,3 +180,18 @@ func TestAChangeOfNothingIsFreeOnlyWithinATickOfTheClientsOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeOfNothingIsFreeWithinATickOfACreate(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		for pause, requests := range map[time.Duration]uint64{0: 0, fsop.Tick: 1} {
+			made := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: pause.String(), Mode: syscall.S_IFREG | 0o600}))
+			time.Sleep(pause)
+			var set fsop.Attr
+			sent := requestsOf(p.a, func() { set = must(p.a.SetAttr(ctx, root, fsop.SetAttr{Ino: made.Ino, Mode: new(uint32(0o600))})) })
+			seen, _, err := p.b.Stat(ctx, made.Ino)
+			if p.want(err, nil); sent != requests || seen.Attr != set || set.Ctime > made.Ctime != (requests > 0) {
+				p.Errorf("%v after %+v, %d requests gave %+v, and another client sees %+v", pause, made, sent, set, seen.Attr)
+			}
+		}
+	})
+}

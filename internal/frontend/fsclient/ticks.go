@@ -9,7 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// ticks has the last changes of attributes that this client has made while the audit log was off. A chmod or a chown that
+// ticks has the last creates and changes of attributes that this client has made while the audit log was off. A chmod or a chown that
 // follows within fsop.Tick, and changes nothing else, finds the change time right already. So it needs no message.
 type ticks [64]atomic.Pointer[tick]
 
@@ -22,7 +22,7 @@ type tick struct {
 
 // note takes in the answer to the first try of a change.
 func (t *ticks) note(change *fsop.Change, reply *fsop.Reply, sent clock.Instant) {
-	if change.SetAttr != nil && reply.Unaudited && !reply.Forgotten {
+	if (change.SetAttr != nil || change.Create != nil) && reply.Unaudited && !reply.Forgotten {
 		bucketOf(t[:], uint64(reply.Attr.Ino)).Store(&tick{reply.Attr.Ino, reply.Attr.Version, sent.Add(fsop.Tick)})
 	}
 }
