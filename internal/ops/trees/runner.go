@@ -45,7 +45,7 @@ func NewRunner(o node.Options, addr string) treejob.Runner {
 			return err
 		}
 		defer client.Close()
-		ctx = client.ActFor(ctx, &fsop.Principal{Actor: run.By, Project: run.Project})
+		ctx = client.ActFor(ctx, &fsop.Principal{Actor: run.By, Project: run.Project, Shard: run.Target.Dir.Shard(), Epoch: run.Epoch})
 		j := NewJob(client, run.User)
 		j.project, j.ref = run.Project, treejob.Ref{Dir: run.Target.Dir, ID: run.ID}
 		run.Progress(func() (done, total int64) { return j.Done.Load(), j.Total.Load() })

@@ -248,16 +248,9 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.For == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.For.Actor.MarshalMsg(o)
+		o, err = z.For.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "For", "Actor")
-			return
-		}
-		o, err = z.For.Project.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "For", "Project")
+			err = msgp.WrapError(err, "For")
 			return
 		}
 	}
@@ -611,36 +604,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.For == nil {
 				z.For = new(Principal)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.For.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "For")
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.For.Actor.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "For", "Actor")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.For.Project.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "For", "Project")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -738,7 +705,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.For == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.For.Actor.Msgsize() + z.For.Project.Msgsize()
+		s += z.For.Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -1929,8 +1896,8 @@ func (z *OwnLocksReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Principal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Actor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Actor")
@@ -1939,6 +1906,16 @@ func (z *Principal) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Project.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Project")
+		return
+	}
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
 		return
 	}
 	return
@@ -1969,6 +1946,22 @@ func (z *Principal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Shard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1983,7 +1976,7 @@ func (z *Principal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Principal) Msgsize() (s int) {
-	s = 1 + z.Actor.Msgsize() + z.Project.Msgsize()
+	s = 1 + z.Actor.Msgsize() + z.Project.Msgsize() + z.Shard.Msgsize() + z.Epoch.Msgsize()
 	return
 }
 

@@ -93,9 +93,11 @@ type Job struct {
 	Waited time.Duration
 }
 
-// Run is one owner's attempt at a job. An earlier owner's may still be making changes.
+// Run is one owner's attempt at a job. An earlier owner's may still be making changes, but not on the shard of the target's folder.
 type Run struct {
 	Job
+	// Epoch is the owner's.
+	Epoch ident.Epoch
 	// Progress is given a function that returns Status.Done and Status.Total.
 	Progress func(func() (done, total int64))
 	// Log stores the job's Switch. It fails if the job has another runner by now, or has been withdrawn and the Switch is not zero.

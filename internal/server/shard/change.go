@@ -60,6 +60,10 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		reply(nil, syscall.EOPNOTSUPP)
 		return
 	}
+	if (foreman{o}).isDeposed(req.For) {
+		reply(nil, syscall.ECANCELED)
+		return
+	}
 	o.countOp()
 	h.folders.noteChange(c)
 	if h.config.Load().Policy.Audit && namespace.IsAudited(c) {

@@ -10,8 +10,10 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/event"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/treejob"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
@@ -23,6 +25,9 @@ const (
 )
 
 var errWithdrawn = errors.New("the job was called off")
+
+// RuleFenceRunner keeps a deposed runner from naming a copy after its successor has tidied up.
+var RuleFenceRunner = rule.Declare("a job's shard takes no change from the runner of another owner")
 
 // foreman is an owner in its work on clones and removals of whole trees.
 type foreman struct{ *owner }
@@ -47,6 +52,11 @@ func (r *jobRun) count(into *treejob.Status) {
 		done, total := (*progress)()
 		into.Done, into.Total = done, max(total, into.Total)
 	}
+}
+
+// isDeposed reports whether a change comes from a run of one of this shard's jobs that another owner has begun.
+func (o foreman) isDeposed(runner *fsop.Principal) bool {
+	return runner != nil && runner.Epoch != 0 && runner.Shard == o.id && runner.Epoch != o.epoch && RuleFenceRunner.Kept()
 }
 
 func (h *Host) serveTreeJobs() {
@@ -188,6 +198,7 @@ func (o foreman) run(ctx context.Context, id uint64, run *jobRun) error {
 	}
 	failure := o.host.RunJob(ctx, &treejob.Run{
 		Job:      job,
+		Epoch:    o.epoch,
 		Progress: func(progress func() (_, _ int64)) { run.progress.Store(&progress) },
 		Log: func(ctx context.Context, next treejob.Switch) (refusal error) {
 			err := edit(ctx, func(job *treejob.Job) {
