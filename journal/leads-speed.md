@@ -15,7 +15,7 @@ The authors of each part, all models, left these. None has been followed, and th
 ## Writes
 
 - With journals that fill, sixteen writers lost 4 to 19%. A drain under saturation has not been timed.
-- J17's slowest writes are those of a mount with many jobs at one owner. Admitting the oldest at every other turn might close it. A write that waits for admission is sent again whole after a handoff. Small packs, checkpoints and compactions take no flush slot.
+- A write that waits for admission is sent again whole after a handoff to another node. Small packs, checkpoints and compactions take no flush slot.
 - One shard's records take one connection at a time. A replica could put batches from several in order.
 - The owner's reply is needless after an early answer, and could go with its next frame. That would save about 3% of a small write's CPU.
 - Under `--save-on-close`, changes of modes and times could join the numbered stream, and so could `copy_file_range`.

@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -114,12 +115,15 @@ func (d *delivery) doubt() {
 
 func (d *delivery) send(ctx context.Context, payload []byte) (fsop.Result, error) {
 	c, ticket, shard := d.client, &d.change.Ticket, d.shard
-	for {
+	for firstSent := clock.Instant(0); ; {
 		var result *fsop.Result
 		var sent clock.Instant
 		copiesSent := 0
 		err := c.toOwner(ctx, shard, func(ctx context.Context, addr string) (err error) {
 			sent, result = c.clock.Now(), nil
+			if firstSent = cmp.Or(firstSent, sent); len(payload) > largestResent {
+				d.change.Waited = sent.Sub(firstSent)
+			}
 			if copiesSent >= 2 && len(payload) > largestResent {
 				result, err = d.inquire(ctx, addr, &fsop.Inquiry{Shard: shard, Ticket: *ticket})
 			}

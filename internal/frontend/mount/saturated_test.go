@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
 // The jobs keep every link full, and a node crashes.
 func TestWritesGoOnSoonAfterACrashOnSaturatedLinks(t *testing.T) {
-	knownbug.OnRequest(t, "J17")
+	devtest.Costly(t)
 	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Mounts: 4, Shards: 1024, Hardware: &devcluster.Hardware{LinkSpeed: 10e6}})
 
 	frames := make([]*os.File, 32)

@@ -98,8 +98,8 @@ func (z *Allocate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -255,6 +255,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.WillClose)
+	o = msgp.AppendDuration(o, z.Waited)
 	return
 }
 
@@ -621,6 +622,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Waited, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -707,7 +716,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.For.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.DurationSize
 	return
 }
 

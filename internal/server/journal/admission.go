@@ -38,10 +38,9 @@ const (
 	firstWindow = 1 << 20 // until the volume has been heard from
 	maxWindow   = 64 << 20
 
-	laggardPatience = 2 * time.Second
 	// On a full link or disk, newcomers' turns pass a large change for up to longestPassed. A mount with many jobs would
 	// otherwise wait many times as long as the queue is.
-	longestPassed = 2 * time.Second
+	longestPassed = time.Second
 
 	paceFrom = 0.5
 	// paceHorizon is how long a nearly full volume's writers take to use the room that is left, at their present rate.
@@ -157,6 +156,7 @@ type ticket struct {
 	bytes    int64
 	turn     int64
 	queued   clock.Instant // or zero
+	since    clock.Instant // is queued, or zero for a ticket that goes ahead of all
 	first    bool          // it is the owner's own record, or a change that has had its wait
 	admitted chan struct{}
 	released atomic.Bool
@@ -187,7 +187,7 @@ func (a *admission) waiting() map[*peer]int64 {
 func (l *Log) Admit(ctx context.Context, from ident.Client, bytes int) (release func(), err error) {
 	a := &l.service.admission
 	t := &ticket{log: l, bytes: int64(bytes) + volume.Record{}.Size(), first: from == 0}
-	if !a.enter(t, from) {
+	if !a.enter(ctx, t, from) {
 		select {
 		case <-t.admitted:
 		case <-ctx.Done():
@@ -230,7 +230,7 @@ func (t *ticket) release() {
 }
 
 // enter admits the ticket, or queues it and reports false.
-func (a *admission) enter(t *ticket, from ident.Client) bool {
+func (a *admission) enter(ctx context.Context, t *ticket, from ident.Client) bool {
 	now := a.clock.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -246,17 +246,48 @@ func (a *admission) enter(t *ticket, from ident.Client) bool {
 	if len(a.nextTurn[lane]) > 2*len(a.queue) {
 		maps.DeleteFunc(a.nextTurn[lane], func(_ ident.Client, turn int64) bool { return turn <= a.lastTurn[lane] })
 	}
-	t.turn = max(a.nextTurn[lane][from], a.lastTurn[lane])
-	if from != 0 { // the owners' own records go first, since a transaction holds others back while it waits
-		if lane == largeLane && t.log.service.Congested() {
-			t.turn = max(t.turn, a.lastOverdueTurn(now))
-		}
-		a.nextTurn[lane][from] = t.turn + t.bytes
+	since, hasWaited := ctx.Value(waitingKey{}).(clock.Instant)
+	if hasWaited || t.first { // The owners' own records go ahead of all, since a transaction holds others back while it waits.
+		t.queued, t.since = cmp.Or(since, now), since
+		a.placeByAge(t)
+	} else {
+		t.since = now
+		a.placeByTurn(t, from, now)
 	}
-	a.queue = slices.Insert(a.queue, sort.Search(len(a.queue), func(i int) bool { return a.queue[i].turn > t.turn }), t)
 	a.queued.Add(1)
 	a.scan(now)
 	return false
+}
+
+type waitingKey struct{}
+
+// WaitingSince returns the context of a change that has waited for another log. Admit puts it ahead of all that came later.
+func WaitingSince(ctx context.Context, since clock.Instant) context.Context {
+	return context.WithValue(ctx, waitingKey{}, since)
+}
+
+// placeByAge queues a ticket ahead of every younger one of its lane. The caller holds mu.
+func (a *admission) placeByAge(t *ticket) {
+	lane, at := laneOf(t.bytes), 0
+	for ; at < len(a.queue); at++ {
+		next := a.queue[at]
+		if laneOf(next.bytes) == lane && next.since > t.since {
+			break
+		}
+		t.turn = next.turn // which keeps the queue in order
+	}
+	a.queue = slices.Insert(a.queue, at, t)
+}
+
+// placeByTurn queues a client's new ticket. The caller holds mu.
+func (a *admission) placeByTurn(t *ticket, from ident.Client, now clock.Instant) {
+	lane := laneOf(t.bytes)
+	t.turn = max(a.nextTurn[lane][from], a.lastTurn[lane])
+	if lane == largeLane && t.log.service.Congested() {
+		t.turn = max(t.turn, a.lastOverdueTurn(now))
+	}
+	a.nextTurn[lane][from] = t.turn + t.bytes
+	a.queue = slices.Insert(a.queue, sort.Search(len(a.queue), func(i int) bool { return a.queue[i].turn > t.turn }), t)
 }
 
 // lastOverdueTurn returns that of the last large change which has waited for longestPassed, or zero. The caller holds mu.
@@ -309,14 +340,6 @@ func (a *admission) scan(now clock.Instant) {
 	})
 	a.queued.Store(int64(len(a.queue)))
 	a.largeSince.Store(int64(largeSince))
-}
-
-// awaitsLaggard reports whether a change should wait for the slowest of its replicas too. It does not for long, since a
-// node that is left alone in its zone may be unable to keep up with the others. A repeated change does not wait again: each
-// wait could outlast the deadline that it has just renewed.
-func (t *ticket) awaitsLaggard(now clock.Instant) bool {
-	patient := !t.first && (t.queued == 0 || now.Sub(t.queued) < laggardPatience)
-	return laneOf(t.bytes) == largeLane && patient && t.log.service.Congested() && t.log.leavesBehind(now)
 }
 
 // admit charges the ticket to its log's volumes if they can take it now.

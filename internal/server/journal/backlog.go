@@ -2,7 +2,6 @@ package journal
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +23,8 @@ const (
 	lateCommit   = 100 * time.Millisecond
 	congestedFor = 5 * time.Second
 
-	// A volume's speed is averaged over speedTime. One that is slowerBy times slower than a log's other two holds nothing back.
+	// A volume's speed is averaged over speedTime.
 	speedTime = time.Second
-	slowerBy  = 4
 )
 
 // laneBytes counts bytes by the lane of their records.
@@ -115,17 +113,6 @@ func (b *backlog) allows(lane int, bytes int64, now clock.Instant) bool {
 	defer b.mu.Unlock()
 	b.decay(now)
 	return float64(bytes) < b.recent[lane]
-}
-
-// leavesBehind reports whether a large record would add to the lag of a replica that is about as fast as the others. On
-// saturated links some replica always is the last. Its lag would grow without bound, and each commit would wait it out once
-// another replica had failed.
-func (l *Log) leavesBehind(now clock.Instant) bool {
-	usual := inTwoZones(l.followers, func(f *follower) float64 { return f.peer.backlog.speed(now) })
-	return slices.ContainsFunc(l.followers, func(f *follower) bool {
-		working := !f.refused.Load() && !f.peer.silent.Load() && f.stuckBytes[largeLane].Load() == 0
-		return working && !f.keepsUp(largeLane, now) && f.peer.backlog.speed(now)*slowerBy > usual
-	})
 }
 
 // noteCommit takes the time of a commit that this replica's answer has brought. The caller holds the log's mu.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
 func TestAFetchWhoseBytesArriveIsNeitherHedgedNorRepeated(t *testing.T) {
@@ -56,7 +57,7 @@ func TestOnAFullLinkNoWriteIsPassedForLong(t *testing.T) {
 		ctx, began := w.within(time.Minute), time.Now()
 		var lastOfBusy, firstOfLate atomic.Int64 // times of admission
 		write := func(from ident.Client) {
-			late := time.Since(began) >= 2*time.Second
+			late := time.Since(began) > longestPassed
 			release := must(l.Admit(ctx, from, size))
 			if now := int64(time.Since(began)); from == 1 {
 				lastOfBusy.Store(now)
@@ -83,6 +84,38 @@ func TestOnAFullLinkNoWriteIsPassedForLong(t *testing.T) {
 		over.Store(true)
 		if quiet.Wait(); firstOfLate.Load() < lastOfBusy.Load() {
 			t.Errorf("a newcomer was admitted after %v, and an overdue write after %v", time.Duration(firstOfLate.Load()), time.Duration(lastOfBusy.Load()))
+		}
+	})
+}
+
+// The writes come 100 ms apart, and each is named by its place in the order of age.
+func TestWritesThatHaveWaitedElsewhereAreAdmittedByAge(t *testing.T) {
+	apart.run(t, func(w *world) {
+		l := w.takeover("o0", replicas)
+		time.Sleep(time.Minute)
+		ctx, unblock := w.within(time.Minute), must(l.Admit(w.within(time.Second), 1, volume.MaxPayload))
+		admitted := make(chan int, 6)
+		for i, c := range []struct {
+			place  int
+			waited time.Duration
+		}{{3, 0}, {5, 0}, {2, 2 * time.Second}, {1, 5 * time.Second}, {4, 350 * time.Millisecond}, {0, -1}} {
+			ctx, from := ctx, ident.Client(2+i)
+			if c.waited > 0 {
+				ctx = WaitingSince(ctx, l.service.clock.Now().Add(-c.waited))
+			} else if c.waited < 0 {
+				from = 0
+			}
+			go func() {
+				defer must(l.Admit(ctx, from, volume.MaxPayload))()
+				admitted <- c.place
+			}()
+			time.Sleep(100 * time.Millisecond)
+		}
+		unblock()
+		for want := range cap(admitted) {
+			if got := <-admitted; got != want {
+				t.Errorf("write %d was admitted in place %d", got, want)
+			}
 		}
 	})
 }

@@ -1,11 +1,13 @@
 package journal
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 )
 
@@ -92,4 +94,39 @@ func TestOnlyANewChangeWaitsForItsThirdReplica(t *testing.T) {
 		}
 		must(l.Admit(w.within(laggardPatience/2), repeated, volume.MaxPayload))()
 	})
+}
+
+func TestAnOldChangeWaitsOnlyForAThirdReplicaThatShouldKeepUp(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		waited time.Duration
+		alter  func(v *view, laggard *config.Node)
+		waits  bool
+	}{
+		"a sound replica":       {laggardPatience, func(*view, *config.Node) {}, true},
+		"a very old change":     {farPatience, func(*view, *config.Node) {}, false},
+		"a zone's last node":    {laggardPatience, func(v *view, n *config.Node) { v.outnumbered = map[ident.Zone]bool{n.Zone: true} }, false},
+		"a node out of service": {0, func(_ *view, n *config.Node) { n.Fault = config.SlowNetwork }, false},
+	} {
+		setup{nodes: replicas}.run(t, func(w *world) {
+			l := w.takeover("r0", replicas)
+			time.Sleep(farPatience)
+			s, laggard := l.service, l.followers[0].peer
+			s.congestedUntil.Store(int64(s.clock.Now().Add(time.Minute)))
+			laggard.backlog.add(largeLane, 8*volume.MaxPayload, s.clock)
+			time.Sleep(time.Second)
+			laggard.backlog.acknowledged(laneBytes{largeLane: volume.MaxPayload}, s.clock.Now())
+
+			v := *s.view.Load()
+			node := *v.nodes[laggard.volume]
+			v.nodes = maps.Clone(v.nodes)
+			v.nodes[laggard.volume] = &node
+			c.alter(&v, &node)
+			s.view.Store(&v)
+			_, err := l.Admit(WaitingSince(w.within(100*time.Millisecond), s.clock.Now().Add(-c.waited)), 1, volume.MaxPayload)
+			if waits := err != nil; waits != c.waits {
+				t.Errorf("with %s, waiting is %v", name, waits)
+			}
+		})
+	}
 }

@@ -93,10 +93,11 @@ type Service struct {
 // view is the newest configuration, and what follows from it.
 type view struct {
 	*config.Config
-	nodes      map[ident.Volume]*config.Node
-	neighbours []*config.Node
-	owners     int64         // as in room
-	replaced   chan struct{} // closed when there is a newer view
+	nodes       map[ident.Volume]*config.Node
+	neighbours  []*config.Node
+	owners      int64               // as in room
+	outnumbered map[ident.Zone]bool // as from Config.OutnumberedZones
+	replaced    chan struct{}       // closed when there is a newer view
 }
 
 // New starts a node's journal and registers its handlers. It takes part in nothing until Configure.
@@ -141,7 +142,7 @@ func (s *Service) Configure(c *config.Config) {
 	if s.volume.KeepProof(); level.StampedSectors.Open(c.Level) {
 		s.volume.KeepStamps()
 	}
-	next := &view{Config: c, nodes: make(map[ident.Volume]*config.Node, len(c.Nodes)), replaced: make(chan struct{})}
+	next := &view{Config: c, nodes: make(map[ident.Volume]*config.Node, len(c.Nodes)), outnumbered: c.OutnumberedZones(), replaced: make(chan struct{})}
 	for i := range c.Nodes {
 		next.nodes[c.Nodes[i].Volume] = &c.Nodes[i]
 	}

@@ -37,6 +37,8 @@ type Request struct {
 	Draws bool
 	// Flushed is set once the source of a Clone has been flushed for it.
 	Flushed bool
+	// Logged is set once a record has been staged for the change.
+	Logged bool
 	// marked is the position of the private mark that the request has made for that source, or zero.
 	marked ident.Pos
 	// By is set if the change IsAudited, and the audit log is on.

@@ -45,8 +45,9 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 		return
 	}
 	var patient wire.MethodID
+	var arrived clock.Instant
 	if len(payload) > leastPatientWrite {
-		patient = fsop.ApplyWrite.ID
+		patient, arrived = fsop.ApplyWrite.ID, h.Clock.Now()
 	}
 	o, err := h.ownerFor(ctx, c.Subject().Shard(), patient)
 	if err == nil && from.Role >= creds.Client {
@@ -71,7 +72,14 @@ func (h *Host) change(ctx context.Context, from creds.Identity, c *fsop.Change, 
 			req.By = &req.For.Actor
 		}
 	}
-	o.change(ctx, req, payload, reply)
+	if patient != 0 && c.Write != nil && from.Role >= creds.Client {
+		err = h.carryWrite(ctx, o, arrived, req, payload, reply)
+	} else {
+		err = o.change(ctx, req, payload, reply)
+	}
+	if err != nil {
+		reply(nil, err)
+	}
 }
 
 // validateRequest checks a request against its credential and its own claims, and squashes root.
@@ -105,10 +113,10 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 	return nil
 }
 
-// change sees a client's change through, and may return before it has replied. It tries again after it has recalled another
+// change sees a client's change through. It returns an error, or sees to the reply, which may come after it has returned. It tries again after it has recalled another
 // client's write lease, or has got a new deadline from the caller. While it waits for either, it holds neither credit nor
 // the slot.
-func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) {
+func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
 	if w := req.Write; w != nil && w.Number != 0 {
 		o.writeTurns.await(ctx, o.commits, w)
 		defer o.writeTurns.pass(w)
@@ -122,7 +130,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 			return err
 		})
 		if err == nil {
-			return
+			return nil
 		}
 		if confirmed = errors.Is(err, commit.ErrOvertaken); confirmed {
 			err = wire.Confirm(ctx)
@@ -135,8 +143,7 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 			err = wire.AwaitWanted(ctx)
 		}
 		if err != nil {
-			reply(nil, err)
-			return
+			return err
 		}
 		req.Facts = nil
 	}
@@ -278,6 +285,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		}
 		unsettled, err := o.commits.Submit(ctx, proposal)
 		if unsettled != nil {
+			req.Logged = true
 			o.clearOuts.note(o, req.Change, !unsettled.MaySettleLater())
 		}
 		if unsettled != nil && (unfinished || outcome.Plan != nil || !unsettled.MaySettleLater()) {

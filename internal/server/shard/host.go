@@ -291,7 +291,7 @@ func (h *Host) ownerFor(ctx context.Context, id ident.Shard, method wire.MethodI
 	}
 	timeout := arrivalTimeout
 	if method == fsop.ApplyWrite.ID {
-		timeout = clock.LeaseTerm
+		timeout = 2 * clock.LeaseTerm
 	}
 	select {
 	case <-readable:
