@@ -62,6 +62,8 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Failover without the bucket](dormant-successors.md). Who takes a shard over when no epoch can be stored?
 - [The write path](write-path.md). Why did a small write take three to four times as long as its sync?
 - [Bounded queues](bounded-queues.md). Why did bulk writing hold a create up for 10 s?
+- [Failures at the peak](failures-at-the-peak.md). Why did a crash on full links hold writes for 14 s?
+- [A zone that loses packets](lossy-zones.md). Which end of a stalling link is at fault?
 - [Calls on full links](calls-on-full-links.md). Why did a resize with no fault stall calls for 25 s?
 - [Placing frames where commits are quick](placing-frames.md). How does a new frame avoid a slow node?
 - [Large writes in pieces](writes-in-pieces.md). Can the hops of a large write overlap?

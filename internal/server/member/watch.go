@@ -278,8 +278,14 @@ func (m *Member) pollRequest(watching bool) *control.PollRequest {
 	return &control.PollRequest{
 		Boot: m.o.Boot, Addr: m.o.Addr, Epoch: m.stored.Epoch,
 		Watching: watching, Connected: w.hearing, Able: m.able(), Throttled: throttled,
-		Seasoned: w.grace == 0 && !w.outweighed && !w.halfCut && !m.report.Probes.EchoesFail() && !throttled,
+		Seasoned: w.grace == 0 && !w.outweighed && !w.halfCut && !m.hasBadLink() && !throttled,
 	}
+}
+
+// hasBadLink reports whether this node's own links may be why it misses others. mu is held.
+func (m *Member) hasBadLink() bool {
+	self := m.stored.NodeByBoot(m.o.Boot)
+	return m.report.Probes.EchoesFail() || self != nil && (self.Fault == config.SlowNetwork || planner.LosesToAll(m.stored.Config, &m.report))
 }
 
 // poll records a node's reply, and reports whether there was one.

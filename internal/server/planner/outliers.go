@@ -246,6 +246,9 @@ func (p *plan) judge(subjects []*node) {
 		} else if !slow {
 			v.fault = config.Sound
 		}
+		if v.clean = v.clean && !n.loss.lately; n.loss.lasting {
+			v = verdict{fault: config.SlowNetwork, took: probe.Timeout, failing: true}
+		}
 		// Keys that cannot even read are shunned.
 		barred := (othersStore || fewDenied && n.report.Probes.Denied) && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
 		if v.fault == config.Sound && (barred || n.report.Probes.QuickestPulse.Duration() >= max(pulseFloor, pulseFactor*typicalPulse)) {

@@ -71,11 +71,15 @@ func (n *node) cutsToLiving() (count int, longest time.Duration) {
 }
 
 // shunCutOff shuns nodes until the rest reach each other, but leaves two zones. Those that are Down already go first,
-// so a node that comes back displaces nobody. Then goes the node with the most silent links, and of equals the newest.
+// so a node that comes back displaces nobody. Then goes one that loses packets, then the one with the most silent links, and of
+// equals the one that loses more, or else the newest.
 func (p *plan) shunCutOff(subjects []*node) {
 	blame := func(n *node) int {
 		count, _ := n.cutsToLiving()
 		if n.State == config.Down {
+			count += 2 * len(p.nodes)
+		}
+		if n.loss.suspect() {
 			count += len(p.nodes)
 		}
 		return count
@@ -86,7 +90,7 @@ func (p *plan) shunCutOff(subjects []*node) {
 		for _, n := range subjects {
 			count, longest := n.cutsToLiving()
 			if !n.alive() || n.onProbation() || count == 0 || longest < timeout && n.State != config.Down ||
-				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.Since, worst.Since)) < 0 {
+				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.loss.share, worst.loss.share), cmp.Compare(n.Since, worst.Since)) < 0 {
 				continue
 			}
 			if zoneCount(p.nodes, func(other *node) bool { return other != n && other.lasting() }) >= config.CommitZones {
@@ -162,7 +166,7 @@ func (p *plan) rescue(shard ident.Shard) bool {
 		return false
 	}
 	owner := p.byBoot[newest.Owner]
-	if owner == nil || !owner.shunned || !p.settled(shard) {
+	if owner == nil || !owner.shunned || owner.loss.suspect() || !p.settled(shard) {
 		return false
 	}
 	commits := slices.ContainsFunc(newest.Replicas, func(r config.Replica) bool {

@@ -64,6 +64,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	p.findRefused()
 	p.shunWithoutBucket(p.everyNode(), view.WithBucket)
 	p.findCuts()
+	p.findLosses()
 	p.review(p.nodes)
 	p.reviewSpots()
 	p.keepZonesLastNodes()
@@ -135,6 +136,7 @@ type node struct {
 	// exiting is set if it restarts and is in no open segment. It then goes without a word, and may have gone already.
 	exiting bool
 	verdict verdict
+	loss    lossiness
 	// unflushing is set if its verdict is that it cannot store, and at least half of the nodes can, or the cluster is stopping.
 	unflushing bool
 	// recalled is set if it is draining, and a stop needs it because no active node can store.

@@ -92,20 +92,29 @@ func (p *plan) relievable(more int) bool {
 }
 
 // relieve takes the worst outlier out of service. It takes one at a time, since the others may only look slow from it.
+// Those that lose packets do not, and go together.
 func (p *plan) relieve(subjects []*node) {
+	for p.relieveWorst(subjects) {
+		subjects = those(subjects, func(n *node) bool { return n.loss.lasting })
+	}
+}
+
+// relieveWorst reports whether there was one.
+func (p *plan) relieveWorst(subjects []*node) bool {
 	outliers := those(subjects, func(n *node) bool { return n.alive() && n.InService() && n.verdict.fault != config.Sound })
 	if !p.relievable(1) {
 		outliers = slices.DeleteFunc(outliers, func(n *node) bool { return !n.Leaving })
 	}
 	outliers = slices.DeleteFunc(outliers, func(n *node) bool { return p.servingZones(n) < config.CommitZones })
 	if len(outliers) == 0 || !RuleRelief.Kept() {
-		return
+		return false
 	}
 	worst := slices.MaxFunc(outliers, func(a, b *node) int { return cmp.Compare(a.verdict.took, b.verdict.took) })
 	p.strike(worst, worst.verdict.fault)
 	if p.changed = true; worst.State == config.Active {
 		worst.State, worst.Since = config.Joining, p.Epoch
 	}
+	return true
 }
 
 // admit ends the probation of the nodes that have passed. While fewer than two zones serve, any node is better than none.
@@ -157,7 +166,7 @@ func (n *node) unproven() config.Fault {
 func (p *plan) passes(n *node, spans map[time.Duration]*comparison) bool {
 	age := p.age(n.Since)
 	switch {
-	case n.unproven() != config.Sound || n.verdict.fault != config.Sound:
+	case n.unproven() != config.Sound || n.verdict.fault != config.Sound || n.loss.now:
 		return false
 	case n.Fault != config.Sound:
 		return n.verdict.clean && (age >= Exclusion(n.Strikes) || !p.relievable(0))
@@ -173,10 +182,10 @@ func (p *plan) passes(n *node, spans map[time.Duration]*comparison) bool {
 }
 
 // findStandIns lets an ailing node keep replicas if its zone has no other. A slow third copy delays no commit, and
-// without it relief would leave writes in two zones.
+// without it relief would leave writes in two zones. One that loses packets could not keep up, and would come and go with each stall.
 func (p *plan) findStandIns() {
 	for _, n := range p.nodes {
-		n.standIn = n.ailing() && !n.Leaving && len(n.cuts) == 0 && !p.zoneHas(n, func(o *node) bool { return !o.dead && o.State == config.Active })
+		n.standIn = n.ailing() && !n.Leaving && len(n.cuts) == 0 && !n.loss.lately && !p.zoneHas(n, func(o *node) bool { return !o.dead && o.State == config.Active })
 	}
 }
 

@@ -37,7 +37,7 @@ func (p *plan) recoverShards() {
 		switch {
 		case p.Shards[shard].Salvage != 0, !p.canTakeOver(shard):
 		case p.rescue(shard):
-		case newest == nil || p.byBoot[newest.Owner].gone() || p.stuck(shard):
+		case newest == nil || p.byBoot[newest.Owner].gone() || p.tooLossyToHandOff(shard) || p.stuck(shard):
 			orphans = append(orphans, shard)
 		case !p.broken(shard):
 		case p.byBoot[newest.Owner].mayOwn() && p.canSeal(p.byBoot[newest.Owner], shard) &&
@@ -50,7 +50,7 @@ func (p *plan) recoverShards() {
 	for _, shard := range orphans {
 		newest := p.Shards[shard].Newest()
 		p.takeOver(shard, p.pickOwner(
-			func(n *node) bool { return p.canSeal(n, shard) },
+			func(n *node) bool { return p.canSeal(n, shard) && !n.loss.now },
 			func(n *node) bool { return p.holds(n, shard) && n.Boot != newest.Owner }))
 	}
 }

@@ -200,7 +200,7 @@ func (c *conn) arrival(bytes int) time.Time {
 	if !c.passes(bytes) {
 		return time.Time{}
 	}
-	return time.Now().Add(max(0, time.Until(c.sentBy)) + c.net.drawDelay(c.out))
+	return time.Now().Add(max(0, time.Until(c.sentBy)) + c.net.drawDelay(c.out) + c.net.drawStall(c.out))
 }
 
 func (c *conn) sendEnding(err error) {

@@ -69,6 +69,7 @@ func (n *Net) Sent(name string) Traffic {
 // path is one direction between two machines.
 type path struct {
 	losesOneIn uint32 // of its packets, or zero
+	stalls     bool   // a loss holds up its connection
 
 	from, to *machine
 	random   *rand.Rand
@@ -125,7 +126,22 @@ func (n *Net) SetLinkDelay(from, to string, least, most time.Duration) {
 func (n *Net) SetLinkLoss(from, to string, oneIn uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.path(from, to).losesOneIn = oneIn
+	n.path(from, to).losesOneIn, n.path(from, to).stalls = oneIn, false
+}
+
+// SetLinkStalls is SetLinkLoss, but each loss of a write holds up its connection, for twice as long as the one before.
+func (n *Net) SetLinkStalls(from, to string, oneIn uint32) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.path(from, to).losesOneIn, n.path(from, to).stalls = oneIn, oneIn > 0
+}
+
+// drawStall returns how long a write waits until it has been sent often enough.
+func (n *Net) drawStall(p *path) (stall time.Duration) {
+	for timeout := 200 * time.Millisecond; p.stalls && p.random.Uint32N(p.losesOneIn) == 0; timeout *= 2 {
+		stall += timeout
+	}
+	return stall
 }
 
 func (n *Net) machine(name string) *machine {
