@@ -47,7 +47,7 @@ In the third and quietest run, a lone `stat` took 78 µs in 0.5.0, 84 with kept 
 **Lanes were removed.** They halve a lone caller's open on an idle machine. With every core busy that open was slower in each run, by a third to four fifths, with a worse p99 and nearly twice the processor time.
 With 16 callers they tripled the processor time. A starved lane could also hold up Go's collector, and so the whole mount.
 
-**Spin was removed.** In the quiet run it made a lone caller slower, and cost half as much processor time again. Its figures for 16 callers were better in that run too, by a third, which is worth a second look on a quiet machine.
+**Spin was removed.** In the quiet run it made a lone caller slower, and cost half as much processor time again. Its figures for 16 callers were better in that run too, by a third, which is worth a second look on a quiet machine. [That look](polling.md) found the trial's mistake.
 
 **The look at `/proc` stays.** A pin is safe only if the version's next MiB can still be read later, and unflushed bytes are gone once they are overwritten. So a pin would have to hold a MiB of the cache for each read of 10 KB.
 The most that it could save did not show above the noise.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/frontend/sitecache"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 )
@@ -138,6 +139,9 @@ func takeOverMount(cmd *cobra.Command, d *daemon, target *reach, o mount.Options
 	}
 	return d.run(cmd, func() (err error) {
 		o.Client.Network, o.Client.Log, o.Client.PID, o.Log = d.network, d.log, os.Getppid(), d.log
+		if err := thread.BecomePrompt(); err != nil { // Each call of a job waits for this process, and a worker's processors are all busy.
+			d.log.Info("calls will be slower while the processors are busy", "cause", err)
+		}
 		if d.metrics != nil {
 			o.Observe, o.Dialed, o.Stuck = d.metrics.MountCalls(), d.metrics.WatchMount, d.metrics.NoteStuckCalls
 			d.metrics.WatchKeeper(d.keeper.Replaced)

@@ -78,8 +78,7 @@ func kernelsParent(ops *nameOps, n *node) fusedev.NodeID {
 		return 0
 	}
 	defer func() { _ = unix.Close(own) }()
-	ops.ownCalls.Add(1)
-	defer ops.ownCalls.Add(-1)
+	defer ops.beginOwnCall()()
 	parent, err := unix.Openat(own, "..", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0

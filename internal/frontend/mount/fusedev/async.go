@@ -3,6 +3,7 @@ package fusedev
 import (
 	"context"
 	"errors"
+	"io"
 	"runtime"
 	"sync"
 	"time"
@@ -286,7 +287,10 @@ func (r *Request) readRequest(buffer []byte) (err error) {
 	defer runtime.UnlockOSThread()
 	r.expect(unix.Gettid())
 	for err = unix.EINTR; errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT); {
-		_, err = unix.Read(r.conn.fd, buffer)
+		var length int
+		if length, err = unix.Read(r.conn.fd, buffer); length == 0 && err == nil {
+			err = io.ErrUnexpectedEOF // or else the buffer's last request would be served again
+		}
 	}
 	if err != nil {
 		r.arriving.Store(0)

@@ -1,0 +1,52 @@
+# Polling, and the mount's priority
+
+## The problem
+A `stat` takes two requests and an open with its read and close takes eight, and [none of them can go](lanes.md#where-a-requests-time-goes). So each has to become cheaper.
+A server in C that answers from memory shows what is left to gain. These are medians in µs, for one caller on four cores of a virtual machine.
+
+| | `stat` | tile of 10 KB |
+| --- | --- | --- |
+| That server, with two workers that sleep in their reads | 32 | 18 |
+| The same, with one worker that polls | 19 | 11 |
+| The mount, with sleeping workers | 40 | 25 |
+| The mount, polling | 28 | 19 |
+
+So all of our handlers together are a fifth of a `stat`, and waking two idle processors for each request is most of the rest.
+On a worker whose cores all compute, the medians are the same, but the mean is up to three times as high. A worker that wakes then waits for a renderer's slice to end, which takes milliseconds.
+
+## Polling
+[The first trial of a spinning worker](lanes.md#three-trials) gained nothing. It left the other workers asleep in their reads, so the kernel woke one of them for each request all the same.
+The gain needs a device on which nobody sleeps. That gives up the loop's old invariant, that one more worker always waits, so something else must bring a worker when the poller blocks.
+
+| What blocks the poller | What brings a worker |
+| --- | --- |
+| A write, a change of names or a long read | Its opcode ends the shift before it is handled. |
+| A message, or any other wait that a caller may give up | The request's context ends the shift when the handler first asks for its `Done` channel. So no handler had to change. |
+| A call of the mount on its own files | `ExpectOwnRequests`, in the two places that all such calls pass. |
+| A lock, or the loss of its processor | A watch, which looks every 250 µs while there are shifts. It takes 3% of a core then. |
+
+- **One poller serves both connections.** The open of a backing file would otherwise take longer than the poller waits, and end a shift at each open.
+- **A shift begins after 16 brief requests** that each came within 60 µs of the last answer. A late or long one costs three. So a program that computes between its calls pays for little polling.
+- **A poller that waits for under a fifth of its time gets a helper,** up to four in all. A crowd beyond that gets the old loop.
+- **A poller yields at each look.** If that takes 250 µs, somebody else wants the core, and polling rests for 2 ms, doubling up to 1 s. This is what lanes lacked: a poller is an ordinary thread, so it cannot starve.
+- A read can block although the poll has just shown a request, if a killed caller withdraws that. On the hidden connection that could last for ever, so such a poller does not count among those that `Serve` waits for (`crew.go`). This was found by reading.
+
+## Priority
+The serving process gives all its threads a slice of 100 µs, which Linux takes from 6.12 on, and as root the niceness -10. It works only for callers that are waiting, so it takes no time from them that they could use.
+These are single runs on four cores, with four busy loops in the mount's own session. Each cell has the mean and the p99, in µs.
+
+| | as before | the slice | the niceness | both | both, and polling |
+| --- | --- | --- | --- | --- | --- |
+| `stat` | 93, 2,270 | 85, 1,810 | 65, 159 | 42, 150 | 48, 107 |
+| open, read, close | 461, 5,430 | 332, 3,760 | 156, 483 | 154, 618 | 127, 342 |
+| the same, 16 callers | 1,194, 7,910 | 1,089, 6,370 | 905, 7,520 | 942, 6,160 | 963, 6,160 |
+
+Niceness counts only within a group of the scheduler. With the mount in a session of its own, which autogroups make such a group, the old open took 214 µs, and neither setting showed above the noise.
+The package sets no `CPUWeight`, since that would turn the controller on for the renderer's service too. Real-time workers were not tried: Go's runtime spins on locks, and moves goroutines between threads.
+
+## What was not built
+- **FUSE over io_uring** is off unless the parameter `enable_uring` of the kernel's module is set, which is a setting of the whole machine. It was off on ours, so nothing was measured.
+- **A pin in place of the look at `/proc`.** The look is 13% of a tile's time. A pin must keep the next MiB of the version, which [unflushed bytes do not allow](lanes.md#what-was-chosen). The mount could look only when a thread's next read goes on from its last
+  and the version has changed, and then store the new version over the first piece. But it cannot take back bytes that it has counted, so a truncation between the pieces would give a read that is neither version.
+  With the package's `fs.fuse.max_pages_limit` no call of up to 1 MiB is split, and the look could simply go. That setting is of the whole machine too, so this could not be tested.
+- **Fewer allocations.** They are 2% of a `stat`, and the collector another 2%. A file's look-up with no deadline and none of its two allocations gained too little to time, and passed by the hooks with which tests stage late replies.
