@@ -86,3 +86,6 @@ var StatAhead = Gate{6, "fetching inodes ahead"}
 
 // Watching is a request that a node of 0.5.0 would refuse.
 var Watching = Gate{6, "watching for changes"}
+
+// ChainedWrites have a condition that a node of 0.5.0 would ignore.
+var ChainedWrites = Gate{6, "chaining the pieces of a long write"}

@@ -50,6 +50,7 @@ type callKind struct {
 	lingers, queues bool
 	borrows         bool            // as in Borrow
 	answered        <-chan struct{} // as in CallUnless, or nil
+	placed          func()          // likewise
 }
 
 // clientCall is a call that awaits its reply. Whoever removes it from clientConn.calls decides how it ends.
@@ -112,6 +113,9 @@ func (c *clientConn) call(ctx context.Context, method callKind, request outgoing
 	h := header{kind: frameRequest, method: method.id, call: c.open(call)}
 	if method.queues {
 		call.message = append(call.message[:0], request.message.bytes...)
+	}
+	if method.placed != nil { // No other call can be queued until mu is released.
+		method.placed()
 	}
 	var end int64
 	if method.queues && c.waiting > 0 && request.payloadSize > largestUnasked {

@@ -82,12 +82,13 @@ func (c *clientConn) handleNotice(h header) error {
 }
 
 // CallUnless is Call, but fails with ErrForestalled if answered is closed first. The handler is then left to finish.
-func (m Method[Req, Resp]) CallUnless(ctx context.Context, c *Client, addr string, req *Req, answered <-chan struct{}, payload ...[]byte) (*Resp, error) {
+// Unless placed is nil, it is called once no later call can get ahead of this one on its connection, and must not block.
+func (m Method[Req, Resp]) CallUnless(ctx context.Context, c *Client, addr string, req *Req, answered <-chan struct{}, placed func(), payload ...[]byte) (*Resp, error) {
 	request, err := m.encodeRequest(c, req, payload)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{id: m.ID, lingers: m.Lingers, queues: m.Queues, answered: answered}, request, nil)
+	reply, err := c.call(ctx, endpoint{addr, m.Lane}, callKind{id: m.ID, lingers: m.Lingers, queues: m.Queues, answered: answered, placed: placed}, request, nil)
 	return m.decodeReply(addr, reply, err)
 }
 

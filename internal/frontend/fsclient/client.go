@@ -149,6 +149,7 @@ type Client struct {
 
 	background *background // or nil
 	writeLanes writeLanes
+	chains     chains
 
 	life    context.Context //nolint:containedctx // the client's lifetime
 	stop    context.CancelFunc

@@ -165,7 +165,10 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		method = fsop.Put
 	}
 	c, ticket := d.client, d.change.Ticket
-	if method == fsop.ApplyWrite || method == fsop.Put {
+	var placed func()
+	if l := linkOf(ctx, d.change); l != nil { // One connection keeps a chain in order.
+		method.Lane, placed = l.lane, l.markSent
+	} else if method == fsop.ApplyWrite || method == fsop.Put {
 		method.Lane = c.writeLanes.enter(addr, len(payload))
 		defer c.writeLanes.leave(addr, method.Lane, len(payload))
 	}
@@ -176,7 +179,7 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		defer c.early.forget(ticket)
 	}
 	ask := c.holder.Ask()
-	reply, err := method.CallUnless(ctx, c.wire, addr, d.change, early.committed, payload)
+	reply, err := method.CallUnless(ctx, c.wire, addr, d.change, early.committed, placed, payload)
 	if errors.Is(err, wire.ErrForestalled) {
 		reply, err = &early.reply, nil
 		c.earlyAnswers.Add(1)

@@ -51,7 +51,13 @@ func (s *shardSlots) quota(change *fsop.Change) chan struct{} {
 	return nil
 }
 
+// acquire takes a token that is free even if ctx has ended.
 func acquire(ctx context.Context, tokens chan<- struct{}) error {
+	select {
+	case tokens <- struct{}{}:
+		return nil
+	default:
+	}
 	select {
 	case tokens <- struct{}{}:
 		return nil

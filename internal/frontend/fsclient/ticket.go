@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -13,9 +14,9 @@ import (
 // tickets hands out the slots that make each change take effect once.
 type tickets struct {
 	slots slots
+	seq   atomic.Uint64
 
 	mu    sync.Mutex
-	seq   uint64
 	since map[ident.Shard]heardPos
 	// inherited has a predecessor's receipts, until their calls have been repeated.
 	inherited map[*Receipt]bool
@@ -66,21 +67,26 @@ func (t *tickets) recentPos(shard ident.Shard, now clock.Instant) (_ ident.Pos, 
 
 // init starts the sequence above that of any earlier process of this machine.
 func (t *tickets) init(now clock.Instant) {
-	t.seq = uint64(now)
+	t.seq.Store(uint64(now))
 	t.slots.byShard = map[ident.Shard]*shardSlots{}
 	t.since = map[ident.Shard]heardPos{}
 }
 
-// issue waits for a slot.
-func (t *tickets) issue(ctx context.Context, change *fsop.Change) error {
-	slot, err := t.slots.take(ctx, change)
-	if err != nil {
+// issue waits for a slot, unless the change is a link of a chain, which has one.
+func (t *tickets) issue(ctx context.Context, change *fsop.Change, chained *link) (err error) {
+	var ticket fsop.Ticket
+	if chained != nil {
+		ticket, chained.ticket.Seq = chained.ticket, 0
+	} else if ticket.Slot, err = t.slots.take(ctx, change); err != nil {
 		return err
+	}
+	if ticket.Seq == 0 {
+		ticket.Seq = t.seq.Add(1)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.seq++
-	change.Ticket = fsop.Ticket{Slot: slot, Seq: t.seq, Since: t.since[change.Subject().Shard()].pos}
+	ticket.Since = t.since[change.Subject().Shard()].pos
+	change.Ticket = ticket
 	return nil
 }
 
@@ -91,8 +97,7 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	}
 	defer func() {
 		if err == nil { // A predecessor may have died between a change and this note, so a repeated one is noted too.
-			c.drafts.note(change, &result.Attr)
-			c.opened.noteGrowth(change, &result.Attr)
+			c.noteMade(change, &result.Attr)
 		}
 	}()
 	receipt, repeated := c.tickets.receiptFor(ctx, change)
@@ -115,6 +120,11 @@ func (c *Client) change(ctx context.Context, change *fsop.Change, payload []byte
 	return result, err
 }
 
+func (c *Client) noteMade(change *fsop.Change, after *fsop.Attr) {
+	c.drafts.note(change, after)
+	c.opened.noteGrowth(change, after)
+}
+
 // tryChange holds a turn and a ticket until it returns. A refund and a second try each need their own.
 func (c *Client) tryChange(ctx context.Context, change *fsop.Change, payload []byte, receipt *Receipt) (fsop.Result, error) {
 	if change.Background = c.background != nil; change.Background {
@@ -126,7 +136,8 @@ func (c *Client) tryChange(ctx context.Context, change *fsop.Change, payload []b
 		}
 		defer leave()
 	}
-	if err := c.tickets.issue(ctx, change); err != nil {
+	chained := linkOf(ctx, change)
+	if err := c.tickets.issue(ctx, change, chained); err != nil {
 		return fsop.Result{}, err
 	}
 	change.Ticket.Client = c.id
@@ -135,7 +146,8 @@ func (c *Client) tryChange(ctx context.Context, change *fsop.Change, payload []b
 	erase := c.leaveTrace(change, receipt)
 	result, err := c.deliver(ctx, change, payload, now, receipt)
 	receipt.settle(&result, err)
-	erase()
-	c.tickets.slots.settle(change)
+	if erase(); chained == nil {
+		c.tickets.slots.settle(change)
+	}
 	return result, err
 }

@@ -16,7 +16,7 @@ func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
 	text := randomText(1, 8*fusedev.MaxIO+5)
 	m.write("from", text)
 	from, to := m.open("from", os.O_RDONLY), m.open("to", os.O_RDWR|os.O_CREATE)
-	wantEqual(t, "the block size of an empty file", int(m.stat("to").Blksize), fusedev.MaxIO)
+	wantEqual(t, "the block size of an empty file", int(m.stat("to").Blksize), 8*fusedev.MaxIO)
 	wantEqual(t, "the block size of a file with bytes", int(m.stat("from").Blksize), 64<<10)
 	m.read()
 	for copied := 1; copied > 0; {

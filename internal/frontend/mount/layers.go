@@ -28,6 +28,7 @@ type openFiles struct {
 	pages      pages
 	sizes      sizes
 	saver      saver
+	chainRoom  chainRoom
 	immutables immutables
 	snapshots  snapshots
 	programs   programs

@@ -20,12 +20,13 @@ const (
 // writeCall is what is known of the call behind a write.
 type writeCall struct {
 	appends   bool
-	onlyAtEnd bool        // it may be an append by flag, or a plain write at the same offset
-	waits     bool        // its thread is known to wait for the reply
-	whole     *wholeWrite // if it is made at once
-	split     bool        // it may have other pieces, and is to be one change with them
-	left      uint64      // its bytes from this piece on, or zero if that is not known
-	mayGoOn   bool        // it is unseen, and its request is as long as a piece of one longer buffer is
+	onlyAtEnd bool             // it may be an append by flag, or a plain write at the same offset
+	waits     bool             // its thread is known to wait for the reply
+	whole     *wholeWrite      // if it is made at once
+	plain     *thread.Transfer // if it waits, and does not append
+	split     bool             // it may have other pieces, and is to be one change with them
+	left      uint64           // its bytes from this piece on, or zero if that is not known
+	mayGoOn   bool             // it is unseen, and its request is as long as a piece of one longer buffer is
 }
 
 // writeRequest finds out what a write's request does not say of its call. It reads the caller's memory, so it needs actFor.
@@ -136,7 +137,9 @@ func (w *writeRequest) fit(t *thread.Transfer, seen []thread.Transfer, extends, 
 	if !fits {
 		return c, false
 	}
-	c.waits, c.left = !t.Async, t.Length()
+	if c.waits, c.left = !t.Async, t.Length(); c.waits && !c.appends {
+		c.plain = t
+	}
 	if c.split = c.left > w.length() && (c.appends || c.left <= fusedev.MaxIO); c.split && w.length() >= leastPiece {
 		c.whole = w.wholeOf(t, c.appends)
 	}

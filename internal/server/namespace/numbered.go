@@ -14,6 +14,9 @@ var (
 	RuleWritesInTurn = rule.Declare("numbered writes are made once each, and in order")
 )
 
+// RuleChainInOrder keeps a long write from leaving a gap, although its pieces are sent together.
+var RuleChainInOrder = rule.Declare("a chained write is made only after the one before it")
+
 // Current fails with a WriteLeasedError if another client may have answered writes that a file's attributes do not show.
 func (v View) Current(file *fsop.Attr, client ident.Client) error {
 	if !file.LeasedAgainst(client) {
@@ -26,10 +29,33 @@ func (v View) Current(file *fsop.Attr, client ident.Client) error {
 	return node.openTo(client, RuleLooksRecall)
 }
 
-// IsEarly reports whether a numbered write under an open lease has come before its turn.
-func (v View) IsEarly(w *fsop.Write) (bool, error) {
+// IsEarly reports whether a chained write, or a numbered one under an open lease, has come before its turn.
+func (v View) IsEarly(c *fsop.Change) (bool, error) {
+	w := c.Write
+	if w.PriorSeq != 0 {
+		prior, err := v.answerBefore(c)
+		return err == nil && prior.Seq < w.PriorSeq, err
+	}
 	node, _, err := get[inode](v.Map, inodeKey(w.Ino))
 	return err == nil && node.Grant == w.Grant && w.After > node.Written, err
+}
+
+// answerBefore returns the last answer on the slot that a chained write names, or zero.
+func (v View) answerBefore(c *fsop.Change) (Answer, error) {
+	prior, _, err := get[Answer](v.Map, answerKey(fsop.Ticket{Client: c.Ticket.Client, Slot: c.Write.PriorSlot}))
+	return prior, err
+}
+
+// checkPrior refuses a chained write unless the one before it has been made.
+func (v View) checkPrior(c *fsop.Change) error {
+	if c.Write.PriorSeq == 0 || !RuleChainInOrder.Kept() {
+		return nil
+	}
+	prior, err := v.answerBefore(c)
+	if err == nil && (prior.Seq != c.Write.PriorSeq || prior.Errno != 0) {
+		return fsop.OutOfTurn
+	}
+	return err
 }
 
 // takeTurn counts a numbered write as made, and reports whether it had been already.

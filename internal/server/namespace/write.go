@@ -25,6 +25,9 @@ var ErrUnfinished = errors.New("the change needs another record")
 
 func (t *Txn) write(req *Request) (fsop.Result, error) {
 	w := req.Write
+	if err := t.checkPrior(req.Change); err != nil {
+		return fsop.Result{}, err
+	}
 	node, err := t.openedForWrite(req)
 	if err != nil {
 		return fsop.Result{}, err

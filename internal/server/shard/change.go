@@ -117,9 +117,9 @@ func validateRequest(req *namespace.Request, from creds.Identity, payload []byte
 // client's write lease, or has got a new deadline from the caller. While it waits for either, it holds neither credit nor
 // the slot.
 func (o *owner) change(ctx context.Context, req *namespace.Request, payload []byte, reply func(*fsop.Reply, error)) error {
-	if w := req.Write; w != nil && w.Number != 0 {
-		o.writeTurns.await(ctx, o.commits, w)
-		defer o.writeTurns.pass(w)
+	if own, _ := turnsOf(req.Change); own.number != 0 {
+		o.writeTurns.await(ctx, o.commits, req.Change)
+		defer o.writeTurns.pass(own)
 	}
 	confirmed := false
 	for repeated := req.Ticket.Retry; ; repeated = true {

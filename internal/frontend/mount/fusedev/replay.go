@@ -74,7 +74,7 @@ func resume(device *os.File, from Succession, opts Options) (*Conn, error) {
 // Inherited returns the notes of the requests that Serve will replay.
 func (c *Conn) Inherited() (notes []*[NotesSize]byte) {
 	for _, r := range c.left.requests {
-		notes = append(notes, r.Notes())
+		notes = append(append(notes, r.Notes()), r.FurtherNotes()...)
 	}
 	return notes
 }
@@ -155,7 +155,7 @@ func (c *Conn) replay(r *Request) {
 		r.Fail(unix.EIO)
 	} else {
 		c.dispatch(r)
-		c.handler.Discard(r.Notes())
+		r.discardNotes()
 	}
 	r.releaseBuffer()
 }

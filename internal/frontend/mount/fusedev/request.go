@@ -81,7 +81,7 @@ func (r *Request) receive() error {
 	if err != nil {
 		return err
 	}
-	if err := r.readRequest(inbox.shared.buffers[buffer][:]); err != nil {
+	if err := r.readRequest(inbox.shared.buffers[buffer][:furtherAt]); err != nil {
 		inbox.buffers.put(buffer)
 		return err
 	}
@@ -173,7 +173,7 @@ func (r *Request) ReplySmall(body []byte) { r.answer(0, body) }
 // Fail answers with an error.
 func (r *Request) Fail(errno syscall.Errno) {
 	if r.replayed {
-		r.conn.handler.Discard(r.Notes())
+		r.discardNotes()
 	}
 	r.answer(-int32(errno), nil)
 }

@@ -1,0 +1,128 @@
+package mount
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+)
+
+// The kernel sends a long write one request at a time, and each would wait for its commit. So a request also writes the next
+// few, from the caller's memory, as one fsclient chain. It is answered once all are durable, and they are then only answered,
+// as in ahead.go. Nothing is answered before it is saved.
+
+const (
+	chainBytes = fsclient.MaxChain * fusedev.MaxIO
+	// mostChainBytes bounds the memory of all chains. Past it, a request is written alone.
+	mostChainBytes = 64 << 20
+)
+
+// Each piece after the first needs a receipt in the request's further notes.
+const _ = uint(fusedev.MostFurtherNotes - (fsclient.MaxChain - 1))
+
+var chainBuffers = sync.Pool{New: func() any { return new([chainBytes]byte) }}
+
+// chainRoom counts the chains that may yet begin.
+type chainRoom struct{ free atomic.Int64 }
+
+func (c *chainRoom) enable(opts *Options) {
+	c.free.Store(min(cmp.Or(opts.WriteBytes/2, mostChainBytes), mostChainBytes) / chainBytes)
+}
+
+// chain is the requests of a call that are written together with an earlier one.
+type chain struct {
+	call   *thread.Transfer
+	start  uint64           // is the offset of the call
+	pieces []fsclient.Piece // A replayed request has none.
+	buffer *[chainBytes]byte
+}
+
+// lengthOf returns as much of a transfer's length as the kernel takes in one call (MAX_RW_COUNT in linux/fs.h).
+func lengthOf(t *thread.Transfer) uint64 { return min(t.Length(), math.MaxInt32&^(pageSize-1)) }
+
+// loadChain returns nil unless the kernel is sure to follow the request with more of the same call. Otherwise release must
+// follow. It needs actFor.
+func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
+	// With one buffer, a request that is full but for the start of a page is followed by wholly full ones.
+	if t == nil || len(t.Buffers) != 1 || w.length() <= fusedev.MaxIO-pageSize || t.Length() <= fusedev.MaxIO {
+		return nil
+	}
+	start, ok := w.offsetOf(t)
+	if !ok || w.in.Offset < start || w.in.Offset+w.length() >= start+lengthOf(t) {
+		return nil
+	}
+	c := &chain{call: t, start: start}
+	if w.Replayed() {
+		return c
+	}
+	length := min(start+lengthOf(t)-w.in.Offset, w.length()+chainBytes-fusedev.MaxIO)
+	savesLater := ops.saver.limit != 0 && w.in.Flags&unix.O_DSYNC == 0
+	if savesLater || !ops.client.MayChain() || !w.Thread().MayGrowFilesTo(w.in.Offset+length) || isFollowed(w.request) {
+		return nil
+	} else if ops.chainRoom.free.Add(-1) < 0 {
+		ops.chainRoom.free.Add(1)
+		return nil
+	}
+	c.buffer, _ = chainBuffers.Get().(*[chainBytes]byte)
+	rest, loaded := *t, c.buffer[:length]
+	rest.Buffers = []thread.Range{{From: t.Buffers[0].From + w.in.Offset - start, To: t.Buffers[0].To}}
+	if !rest.Load(loaded) || !bytes.HasPrefix(loaded, w.data) { // An asynchronous request may have come from the same thread.
+		ops.releaseChain(c)
+		return nil
+	}
+	c.pieces = []fsclient.Piece{{Data: w.data, Receipt: receiptIn(w.Notes())}}
+	notes := w.BeginFurtherNotes()
+	for part := range slices.Chunk(loaded[len(w.data):], fusedev.MaxIO) {
+		c.pieces = append(c.pieces, fsclient.Piece{Data: part, Receipt: receiptIn(&notes[len(c.pieces)-1])})
+	}
+	return c
+}
+
+func (ops *writeOps) releaseChain(c *chain) {
+	if c != nil && c.buffer != nil {
+		chainBuffers.Put(c.buffer)
+		ops.chainRoom.free.Add(1)
+	}
+}
+
+// write makes the request's own piece, and as many more as it can. A later piece that is refused is left to its own request.
+func (c *chain) write(r *request, h *handle, user fsop.User, offset uint64) (fsclient.Written, error) {
+	written, err := h.WriteChain(r.Context(), user, offset, c.pieces)
+	if written.Bytes > 0 && !fsclient.LeavesDoubt(err) {
+		err = nil
+	}
+	return written, err
+}
+
+// resumeChain follows the write of a replayed request. It adds the later pieces that a predecessor has made, so that none is
+// made twice, and withdraws the rest.
+func resumeChain(r *request, h *handle, written fsclient.Written) (fsclient.Written, error) {
+	for _, notes := range r.FurtherNotes() {
+		if made, err := h.SettlePiece(r.Context(), receiptIn(notes)); err != nil {
+			return written, err
+		} else if made.Bytes > 0 {
+			written = fsclient.Written{Bytes: written.Bytes + made.Bytes, End: made.End, Attr: made.Attr}
+		}
+	}
+	return written, nil
+}
+
+// ahead describes the requests after r that have been written, or returns nil.
+func (c *chain) ahead(r *request, n *node, from, to uint64) *writtenAhead {
+	if c == nil || to <= from {
+		return nil
+	}
+	return &writtenAhead{
+		aheadRecord: aheadRecord{Node: n.id, From: from, To: to, Length: to - c.start, Caller: r.Thread(), Unwritten: uint32(c.start + lengthOf(c.call) - to)},
+		made:        &wholeWrite{buffers: c.call.Buffers},
+	}
+}
