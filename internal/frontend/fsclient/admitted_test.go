@@ -2,9 +2,11 @@ package fsclient_test
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"testing"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -13,18 +15,26 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-// On a full link, the earlier write can take this long to arrive.
-func TestANumberedWriteThatIsEarlyIsNotSentTwice(t *testing.T) {
-	knownbug.Open(t, "F20", "operation now in progress")
+// On a full link, each write takes much longer to arrive than the owner waits for one that has been overtaken.
+func TestNumberedWritesOnAFullLinkAreNotSentTwice(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
-		lease, second := must(p.create(ctx, "frame", nil).LeaseUnsaved(ctx, root)), make(chan error, 1)
-		go func() {
-			_, err := lease.WriteNumbered(ctx, fsclient.Numbered{Offset: 1, Number: 2, After: 1}, []byte("2"))
-			second <- err
-		}()
-		time.Sleep(time.Second)
-		must(lease.WriteNumbered(ctx, fsclient.Numbered{Number: 1}, []byte("1")))
-		p.want(<-second, nil)
+		lease, data := must(p.create(ctx, "frame", nil).LeaseUnsaved(ctx, root)), randomBytes(fsop.MaxIO/4)
+		p.cluster.Net.SetSpeed("a", len(data))
+		var all errgroup.Group
+		var behind chan struct{}
+		for i := range uint64(4) {
+			before, sent := behind, make(chan struct{})
+			behind = sent
+			all.Go(func() error {
+				if before != nil {
+					<-before
+				}
+				write := fsclient.Numbered{Offset: i * uint64(len(data)), Number: i + 1, After: i, Sent: sync.OnceFunc(func() { close(sent) })}
+				_, err := lease.WriteNumbered(ctx, write, data)
+				return err
+			})
+		}
+		p.want(all.Wait(), nil)
 	})
 }
 

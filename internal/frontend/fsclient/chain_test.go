@@ -140,3 +140,19 @@ func TestManyChainsShareTheSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestAChainOnAFullLinkIsNotBroken(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f, piece := p.create(ctx, "frame", nil), fsclient.Piece{Data: randomBytes(fsop.MaxIO / 4)}
+		p.cluster.Net.SetSpeed("a", len(piece.Data))
+		if written := must(f.WriteChain(ctx, root, 0, []fsclient.Piece{piece, piece, piece, piece})); written.Bytes != fsop.MaxIO {
+			p.Errorf("the chain has ended after %d bytes", written.Bytes)
+		}
+		if p.a.MayChain() {
+			p.Error("chains go on, although they only lengthen the link's queue")
+		}
+		if time.Sleep(time.Minute); !p.a.MayChain() {
+			p.Error("chains never begin again")
+		}
+	})
+}

@@ -165,11 +165,14 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		method = fsop.Put
 	}
 	c, ticket := d.client, d.change.Ticket
-	var placed func()
-	if l := linkOf(ctx, d.change); l != nil { // One connection keeps a chain in order.
-		method.Lane, placed = l.lane, l.markSent
-	} else if method == fsop.ApplyWrite || method == fsop.Put {
-		method.Lane = c.writeLanes.enter(addr, len(payload))
+	lane, placed := anyLane, (func())(nil)
+	if l := linkOf(ctx, d.change); l != nil {
+		lane, placed = l.lane, l.markSent
+	} else if sent, numbered := ctx.Value(sentKey{}).(func()); numbered && method == fsop.WriteBack {
+		lane, placed = wire.Bulk, sent
+	}
+	if lane != anyLane || method == fsop.ApplyWrite || method == fsop.Put {
+		method.Lane = c.writeLanes.enter(addr, lane, len(payload))
 		defer c.writeLanes.leave(addr, method.Lane, len(payload))
 	}
 	early := &earlyAnswer{}

@@ -25,7 +25,11 @@ type Numbered struct {
 	User                  fsop.User
 	Offset, Number, After uint64
 	Fresh                 bool
+	// Sent, unless it is nil, is called at least once, when a write that begins later can no longer overtake this one. It must not block.
+	Sent func()
 }
+
+type sentKey struct{}
 
 // Superseded reports whether the owner has heard of a lost write under the lease, and has found nothing to mark.
 func (l *WriteLease) Superseded() bool { return l.superseded.Load() }
@@ -34,6 +38,10 @@ func (l *WriteLease) Superseded() bool { return l.superseded.Load() }
 // After any refusal but OutOfTurn, nobody can rename or link the file until its bytes change.
 func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte) (fsop.Attr, error) {
 	defer l.Working()()
+	if w.Sent != nil {
+		defer w.Sent()
+		ctx = context.WithValue(ctx, sentKey{}, w.Sent)
+	}
 	op := &fsop.Write{Ino: l.name.Ino, Offset: w.Offset, Sum: chunk.Sum(data), Grant: l.name.Grant, Number: w.Number, After: w.After, Fresh: w.Fresh}
 	result, err := l.client.change(ctx, &fsop.Change{User: w.User, Write: op}, data)
 	if errors.Is(err, fsop.Fenced) {

@@ -29,15 +29,20 @@ func (l *laneLoads) choose(bytes int) wire.Lane {
 	return wire.Wide + wire.Lane(wire.Lightest(l[wire.Wide:], laneFullAt))
 }
 
-// enter returns the lane for a write to a node. leave must follow.
-func (w *writeLanes) enter(addr string, bytes int) wire.Lane {
+// anyLane leaves the choice to enter.
+const anyLane = wire.Control
+
+// enter returns the lane for a write to a node, which has been chosen already if writes must stay in order. leave must follow.
+func (w *writeLanes) enter(addr string, lane wire.Lane, bytes int) wire.Lane {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.byNode == nil {
 		w.byNode = map[string]laneLoads{}
 	}
 	loads := w.byNode[addr]
-	lane := loads.choose(bytes)
+	if lane == anyLane {
+		lane = loads.choose(bytes)
+	}
 	loads[lane] += bytes
 	w.byNode[addr] = loads
 	return lane

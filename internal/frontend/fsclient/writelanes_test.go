@@ -26,7 +26,7 @@ func TestWritesTakeAnotherConnectionOnlyWhileOneIsFull(t *testing.T) {
 		{"a", 1 << 20, wire.Wide + 2},
 	}
 	for i, w := range writes {
-		if got := lanes.enter(w.node, w.bytes); got != w.want {
+		if got := lanes.enter(w.node, anyLane, w.bytes); got != w.want {
 			t.Fatalf("write %d takes lane %d, want %d", i, got, w.want)
 		}
 	}

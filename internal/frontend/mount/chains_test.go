@@ -35,7 +35,7 @@ func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
 			written, err := unix.Pwrite(int(f.Fd()), buffer, 4)
 			must(t, err)
 			wantEqual(t, "the count", written, c.length)
-			wantEqual(t, "the commits", int(m.read().Cost.Commits), c.pieces)
+			wantEqual(t, "the commits", m.read().Cost.Commits, c.pieces)
 			wantEqual(t, "the kernel's size", kernelsSize(t, f), int64(4+c.length))
 			m.wantContent(name, "head"+text)
 		}

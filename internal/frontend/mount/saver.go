@@ -176,12 +176,14 @@ func (s *saver) sendDue(n *node) {
 	u, lease := &n.unsaved, n.writeLease
 	for due := u.next(); due != nil; due = u.next() {
 		write := fsclient.Numbered{Offset: due.Offset, Number: due.Number, Fresh: due.fresh, User: fsop.User{UID: due.UID, GID: due.GID, Checked: true}}
+		var behind <-chan struct{}
 		if u.sending > 0 {
-			write.After = u.runs[u.sending-1].Number
+			write.After, behind = u.runs[u.sending-1].Number, u.runs[u.sending-1].sent
 		}
-		due.sealed = true
+		sent := make(chan struct{})
+		due.sealed, due.sent, write.Sent = true, sent, sync.OnceFunc(func() { close(sent) })
 		u.sending++
-		s.layer.background.Go(func() { s.send(n, lease, due, write) })
+		s.layer.background.Go(func() { s.send(n, lease, due, write, behind) })
 	}
 }
 
@@ -190,13 +192,15 @@ var runBuffers = sync.Pool{New: func() any { return new([fusedev.MaxIO]byte) }}
 // beforeSaving lets a test hold a run back.
 var beforeSaving = func(*openFiles) {}
 
-// send saves a run. If the mount stops first, the run stays as it is.
-func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fsclient.Numbered) {
+// send saves a run, which leaves behind the one before it: on a full link the owner would not wait for that. If the mount stops first, the run stays as it is.
+func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fsclient.Numbered, behind <-chan struct{}) {
 	buffer, _ := runBuffers.Get().(*[fusedev.MaxIO]byte)
 	defer runBuffers.Put(buffer)
 	u, ctx, data := &n.unsaved, s.layer.ctx, buffer[:sent.length()]
 	s.layer.state.readKept(data, sent.place())
-	beforeSaving(s.layer)
+	if beforeSaving(s.layer); behind != nil {
+		<-behind
+	}
 	attr, err := lease.WriteNumbered(ctx, write, data)
 
 	n.mu.Lock()

@@ -76,8 +76,9 @@ func (r *runRecord) place() int64     { return keptRecord{Serial: r.Serial}.plac
 type run struct {
 	runRecord
 	record *ledger.Record[runRecord]
-	sealed bool // It may have been sent, so it must not grow.
-	fresh  bool // No predecessor can have sent it.
+	sealed bool          // It may have been sent, so it must not grow.
+	sent   chan struct{} // It is closed as fsclient.Numbered.Sent is called.
+	fresh  bool          // No predecessor can have sent it.
 }
 
 // runPlaces has the serials of saved runs whose memory is kept for the next. New pages take longer than the copy into them.
