@@ -67,6 +67,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Calls on full links](calls-on-full-links.md). Why did a resize with no fault stall calls for 25 s?
 - [Placing frames where commits are quick](placing-frames.md). How does a new frame avoid a slow node?
 - [Large writes in pieces](writes-in-pieces.md). Can the hops of a large write overlap?
+- [Long writes as chains](long-writes.md). How can `cp` have eight pieces in flight, when the kernel sends one at a time and none may be answered early?
 - [What a small write costs](cost-of-a-write.md). What is left between us and a bare program with the same messages?
 - [Several connections to a node](several-connections.md). How do small records avoid waiting behind large ones?
 - [A change in one round trip](early-answers.md). How does a change cross between zones once, and not twice?

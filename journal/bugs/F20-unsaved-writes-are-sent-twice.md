@@ -1,4 +1,4 @@
-# F20: with `--save-on-close`, a full link carries many bytes twice (open)
+# F20: with `--save-on-close`, a full link carries many bytes twice
 
 **Found by** a tester, a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Eight runs of a file leave at once and in any order. The owner keeps one that is early for 100 ms, which is less than the one before it takes, so it is sent again.
 
-**Why it is open.** A trial sent large runs one at a time once a run had taken over 100 ms. In one run that sent 236 MiB in 20 s, but small jobs still waited for 6 s, and it was one more guess by a timer. It was not kept. The transport would have to keep the runs in order.
+**A trial that was not kept** sent large runs one at a time once a run had taken over 100 ms. In one run that sent 236 MiB in 20 s, but small jobs still waited for 6 s, and it was one more guess by a timer.
 
-**Test.** `fsclient.TestANumberedWriteThatIsEarlyIsNotSentTwice`, marked as expected to fail.
+**Fix.** The transport now says when a call has its place on its connection, and a run leaves only after the one before it. The owner waits without a limit for an earlier run that has arrived, and is waiting for room.
+The runs also count towards their connection's load, so small writes take another. Eight writers put 96 MiB through 12 MiB/s at 9.0 MiB/s, against 5.9 before. The slowest small file beside them took 106 ms, against 3,178. Each ran once.
+
+**Test.** `fsclient.TestNumberedWritesOnAFullLinkAreNotSentTwice`. The marked test had begun the earlier write a second after the later one, which a mount no longer does. This one uses a slow link instead.

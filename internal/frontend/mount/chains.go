@@ -50,7 +50,7 @@ type chain struct {
 func lengthOf(t *thread.Transfer) uint64 { return min(t.Length(), math.MaxInt32&^(pageSize-1)) }
 
 // loadChain returns nil unless the kernel is sure to follow the request with more of the same call. Otherwise release must
-// follow. It needs actFor.
+// follow.
 func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
 	// With one buffer, a request that is full but for the start of a page is followed by wholly full ones.
 	if t == nil || len(t.Buffers) != 1 || w.length() <= fusedev.MaxIO-pageSize || t.Length() <= fusedev.MaxIO {
@@ -73,18 +73,41 @@ func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
 		return nil
 	}
 	c.buffer, _ = chainBuffers.Get().(*[chainBytes]byte)
-	rest, loaded := *t, c.buffer[:length]
-	rest.Buffers = []thread.Range{{From: t.Buffers[0].From + w.in.Offset - start, To: t.Buffers[0].To}}
-	if !rest.Load(loaded) || !bytes.HasPrefix(loaded, w.data) { // An asynchronous request may have come from the same thread.
+	c.pieces = []fsclient.Piece{{Data: c.buffer[:w.length()]}}
+	for part := range slices.Chunk(c.buffer[w.length():length], fusedev.MaxIO) {
+		c.pieces = append(c.pieces, fsclient.Piece{Data: part})
+	}
+	if !ops.loadPieces(w, c) {
 		ops.releaseChain(c)
 		return nil
 	}
-	c.pieces = []fsclient.Piece{{Data: w.data, Receipt: receiptIn(w.Notes())}}
+	c.pieces[0] = fsclient.Piece{Data: w.data, Receipt: receiptIn(w.Notes())}
 	notes := w.BeginFurtherNotes()
-	for part := range slices.Chunk(loaded[len(w.data):], fusedev.MaxIO) {
-		c.pieces = append(c.pieces, fsclient.Piece{Data: part, Receipt: receiptIn(&notes[len(c.pieces)-1])})
+	for i := range c.pieces[1:] {
+		c.pieces[i+1].Receipt = receiptIn(&notes[i])
 	}
 	return c
+}
+
+// loadPieces fills a chain from the caller's memory, all pieces at once. It reports false if that fails, or if the first is not
+// the request's, since an asynchronous request may have come from the same thread.
+func (ops *writeOps) loadPieces(w *writeRequest, c *chain) bool {
+	var failed atomic.Bool
+	var loading sync.WaitGroup
+	at := c.call.Buffers[0].From + w.in.Offset - c.start
+	for i, piece := range c.pieces {
+		part := *c.call
+		part.Buffers = []thread.Range{{From: at, To: at + uint64(len(piece.Data))}}
+		at = part.Buffers[0].To
+		loading.Go(func() {
+			defer ops.actFor(w.request)()
+			if !part.Load(piece.Data) || i == 0 && !bytes.Equal(piece.Data, w.data) {
+				failed.Store(true)
+			}
+		})
+	}
+	loading.Wait()
+	return !failed.Load()
 }
 
 func (ops *writeOps) releaseChain(c *chain) {
