@@ -88,17 +88,19 @@ func (v *Volume) wantsSpare() bool {
 }
 
 // From streamingWrite on, a write is better off growing its file than sharing the disk with as many zeros. On a disk that
-// has no time to spare that holds from crowdedWrite.
+// has no time to spare that holds from crowdedWrite. From hugeWrite on, the second sync that stamps would save costs less than
+// their filling.
 const (
+	hugeWrite      = 768 << 10
 	streamingWrite = 256 << 10
 	crowdedWrite   = 64 << 10
 )
 
 // worthZeroing returns how much of the next file to write in advance. Stamps also save each write a second sync, so with
-// them only a write that is both streaming and crowded is better off.
+// them only a write that is huge, or both streaming and crowded, is better off.
 func (v *Volume) worthZeroing() int64 {
 	streaming, crowded := v.usualWrite >= streamingWrite, v.usualWrite >= crowdedWrite && v.backlogged > 0.75
-	if streaming && crowded || !v.stamping && (streaming || crowded) {
+	if v.usualWrite >= hugeWrite || streaming && crowded || !v.stamping && (streaming || crowded) {
 		return 0
 	}
 	return v.fileSize
