@@ -23,7 +23,7 @@ func longBuffer(t *testing.T, text string, into int) []byte {
 
 func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
 	m := newMeter(t)
-	for i, c := range []struct{ length, into, pieces int }{{fusedev.MaxIO + 1, 0, 2}, {8 * fusedev.MaxIO, 0, 8}, {8 * fusedev.MaxIO, 100, 9}, {17*fusedev.MaxIO + 5, 4000, 18}} {
+	for i, c := range []struct{ length, into, pieces int }{{fusedev.MaxIO + 1, 0, 2}, {2 * fusedev.MaxIO, 100, 3}, {10*fusedev.MaxIO + 5, 4000, 11}} {
 		name := fmt.Sprint("frame", i)
 		f := m.open(name, os.O_RDWR|os.O_CREATE)
 		writeAt(t, f, 0, "head")
@@ -35,7 +35,7 @@ func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
 			written, err := unix.Pwrite(int(f.Fd()), buffer, 4)
 			must(t, err)
 			wantEqual(t, "the count", written, c.length)
-			wantEqual(t, "the commits", m.read().Cost.Commits, c.pieces)
+			wantEqual(t, "the round trips", m.read().Cost.RoundTrips, c.pieces)
 			wantEqual(t, "the kernel's size", kernelsSize(t, f), int64(4+c.length))
 			m.wantContent(name, "head"+text)
 		}
@@ -65,6 +65,8 @@ func TestASuccessorMakesNoPieceOfALongWriteAgain(t *testing.T) {
 		_, err := f.Write(buffer)
 		return err
 	})
+	eventually(t, "a piece is made", func() bool { return a.stat("frame").Size > 0 })
+	clear(buffer[fusedev.MaxIO:]) // Any piece that the mount has not taken ahead, or takes again, now shows.
 	eventually(t, "the pieces are made", func() bool { return a.stat("frame").Size == int64(len(text)) })
 	writeAt(t, rival, int64(len(text)-5), "later")
 	b.crash()
