@@ -134,6 +134,9 @@ func (q queue) execute(ctx context.Context, t test, share int) result {
 	cmd := exec.CommandContext(ctx, "nice", "-n", fmt.Sprint(niceness), t.path, "-test.v", "-test.paniconexit0", "-test.run=^"+t.name+"$",
 		fmt.Sprint("-test.timeout=", timeout), fmt.Sprint("-test.parallel=", parallel), fmt.Sprint("-test.short=", q.short))
 	cmd.Dir, cmd.Env = t.dir, slices.Concat([]string{"GORACE=atexit_sleep_ms=0"}, os.Environ(), t.env, []string{fmt.Sprint("GOMAXPROCS=", threads)})
+	if !t.realTime {
+		cmd.Env = append(cmd.Env, "GOGC=300")
+	}
 	// Linux shares the processors out among sessions first, so niceness counts only within one.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: t.realTime, Setpgid: !t.realTime}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
