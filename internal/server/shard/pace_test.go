@@ -37,3 +37,6 @@ func PaceFlushes(t *testing.T, bytes rate.Limit) {
 		return limiter
 	}
 }
+
+// ShrinkFullOverlay has changes wait for a checkpoint at so many bytes. The test must not be parallel.
+func ShrinkFullOverlay(t *testing.T, bytes int64) { t.Cleanup(fullOverlayBytes.Shrink(bytes)) }

@@ -165,7 +165,8 @@ func (o *owner) tierLoop() {
 		if !work.Checkpoint && !work.Compact {
 			continue
 		}
-		if work.Unhurried > 0 && o.host.pace.flush(o.ctx, work.Unhurried, func() bool { return o.log.Pressure() > flushpolicy.HighPressure }) != nil {
+		urgent := func() bool { return o.log.Pressure() > flushpolicy.HighPressure || o.overlayFull() }
+		if work.Unhurried > 0 && o.host.pace.flush(o.ctx, work.Unhurried, urgent) != nil {
 			return
 		}
 		if work.Compact {

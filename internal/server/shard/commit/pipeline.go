@@ -110,6 +110,9 @@ type Pipeline struct {
 	// fetchedAt is the clock.Instant at which a request last needed metadata from the bucket, or zero.
 	fetchedAt atomic.Int64
 
+	// The records that wait for a backlog are in these.
+	metadataLine, dataLine line
+
 	// writers takes mu to stage records and to publish them.
 	writers combiner
 

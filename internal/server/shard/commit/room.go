@@ -20,6 +20,7 @@ type Credit struct {
 	From    ident.Client
 	bytes   int
 	release func()
+	ticket  uint64 // It keeps the record's place in a line, through all its waits for a backlog.
 }
 
 // GiveBack empties the credit. It may be repeated.
@@ -60,6 +61,30 @@ func (p *Pipeline) AwaitRoom(ctx context.Context, c *Credit, bytes int, isData b
 	trace := calltrace.From(ctx)
 	trace.Mark(calltrace.Work)
 	defer trace.Mark(calltrace.Room)
+	if p.env.Backlogged(isData) {
+		if err := p.awaitBacklog(ctx, c, isData); err != nil {
+			return err
+		}
+	}
+	if c.release, err = p.log.Admit(ctx, c.From, bytes); err != nil {
+		return p.env.NotOwner()
+	}
+	c.bytes = bytes
+	return nil
+}
+
+// awaitBacklog waits in line until the shard is not backlogged. Data has a line of its own, since it may wait for longer.
+func (p *Pipeline) awaitBacklog(ctx context.Context, c *Credit, isData bool) error {
+	line := &p.metadataLine
+	if isData {
+		line = &p.dataLine
+	}
+	first, leave := line.join(&c.ticket)
+	defer leave()
+	wire.WillWait(ctx)
+	if err := p.Await(ctx, first); err != nil {
+		return err
+	}
 	for p.env.Backlogged(isData) {
 		p.mu.Lock()
 		woken, gone, backlogged := p.woken, p.env.Gone(), p.env.Backlogged(isData)
@@ -69,14 +94,9 @@ func (p *Pipeline) AwaitRoom(ctx context.Context, c *Credit, bytes int, isData b
 		} else if !backlogged {
 			break
 		}
-		wire.WillWait(ctx)
 		if _, err := p.AwaitEither(ctx, woken, time.After(backlogPoll)); err != nil {
 			return err
 		}
 	}
-	if c.release, err = p.log.Admit(ctx, c.From, bytes); err != nil {
-		return p.env.NotOwner()
-	}
-	c.bytes = bytes
 	return nil
 }
