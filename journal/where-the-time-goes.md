@@ -93,3 +93,8 @@ No day node was taken out of service, where 0.5.0 lost one before the run and on
 - **Two round trips for each write.** Writes are still 71% of the mounts' time, and the slowest 1% of tasks are still all frames in 8 KiB pieces. A write now takes 4.7 ms where two bare round trips and a sync take 5.5, since a replica answers the writer itself. That leaves nothing to gain here but the owner's hop.
 - **Reads and opens on the worker.** They are 24% of the mounts' time: 2,476 reads and 828 opens in a task. Kept names removed 60% of the look-ups, but those were the cheapest requests, and the mounts' CPU hardly fell.
 - **The hosts' noise is as large as the effect of a resize.** To tell 1.1 from 1.3 here needs many resizes pooled, with the releases in turns, or hosts that steal nothing.
+
+## The third table: five resizes
+
+**The questions.** The second table had one resize, at a rate that nobody had set against the peak. What is six nodes' peak of whole tasks now, beside 8371325a's on the same machines? At 80% of it, what do five pooled resizes cost, with a large backlog in one shrink and a crash in another?
+One machine cannot say, since there 60 nodes take processors from the workers, and the links are a model. The layout is the same 99 machines, the fewest on which the load has not starved itself.
