@@ -22,4 +22,5 @@ A longer call gained nothing, since the kernel sends a direct write one request 
 - **The mount** already made a split write of up to 1 MiB [whole at its first request](whole-calls.md), and only answered the later ones. A chain uses the same record. Appends, vectored calls and callers that it cannot see are written as before.
 - **A successor** finds a receipt for each piece at the end of the request's shared buffer. It counts those that were made and withdraws the others, so no piece is made twice.
   A successor of release 0.5.0 does not know those receipts, and writes the later pieces again.
+- **`copy_file_range`** reads up to eight pieces, writes them as a chain, and answers with their count.
 - **`cp`** writes by an empty file's `st_blksize`, which is now 8 MiB. Python buffers a new file by that size too.

@@ -38,9 +38,26 @@ func (c *chainRoom) enable(opts *Options) {
 	c.free.Store(min(cmp.Or(opts.WriteBytes/2, mostChainBytes), mostChainBytes) / chainBytes)
 }
 
-// chain is the requests of a call that are written together with an earlier one.
+// take gives a chain its buffer, or reports false. release must follow, and does nothing without a buffer.
+func (c *chainRoom) take(into *chain) bool {
+	if c.free.Add(-1) < 0 {
+		c.free.Add(1)
+		return false
+	}
+	into.buffer, _ = chainBuffers.Get().(*[chainBytes]byte)
+	return true
+}
+
+func (c *chainRoom) release(of *chain) {
+	if of != nil && of.buffer != nil {
+		chainBuffers.Put(of.buffer)
+		c.free.Add(1)
+	}
+}
+
+// chain is the pieces that one request writes together.
 type chain struct {
-	call   *thread.Transfer
+	call   *thread.Transfer // It is nil for a copy.
 	start  uint64           // is the offset of the call
 	pieces []fsclient.Piece // A replayed request has none.
 	buffer *[chainBytes]byte
@@ -68,25 +85,28 @@ func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
 	savesLater := ops.saver.limit != 0 && w.in.Flags&unix.O_DSYNC == 0
 	if savesLater || !ops.client.MayChain() || !w.Thread().MayGrowFilesTo(w.in.Offset+length) || isFollowed(w.request) {
 		return nil
-	} else if ops.chainRoom.free.Add(-1) < 0 {
-		ops.chainRoom.free.Add(1)
+	} else if !ops.chainRoom.take(c) {
 		return nil
 	}
-	c.buffer, _ = chainBuffers.Get().(*[chainBytes]byte)
 	c.pieces = []fsclient.Piece{{Data: c.buffer[:w.length()]}}
 	for part := range slices.Chunk(c.buffer[w.length():length], fusedev.MaxIO) {
 		c.pieces = append(c.pieces, fsclient.Piece{Data: part})
 	}
 	if !ops.loadPieces(w, c) {
-		ops.releaseChain(c)
+		ops.chainRoom.release(c)
 		return nil
 	}
-	c.pieces[0] = fsclient.Piece{Data: w.data, Receipt: receiptIn(w.Notes())}
-	notes := w.BeginFurtherNotes()
+	c.pieces[0].Data = w.data
+	c.addReceipts(w.request)
+	return c
+}
+
+func (c *chain) addReceipts(r *request) {
+	c.pieces[0].Receipt = receiptIn(r.Notes())
+	notes := r.BeginFurtherNotes()
 	for i := range c.pieces[1:] {
 		c.pieces[i+1].Receipt = receiptIn(&notes[i])
 	}
-	return c
 }
 
 // loadPieces fills a chain from the caller's memory, all pieces at once. It reports false if that fails, or if the first is not
@@ -108,13 +128,6 @@ func (ops *writeOps) loadPieces(w *writeRequest, c *chain) bool {
 	}
 	loading.Wait()
 	return !failed.Load()
-}
-
-func (ops *writeOps) releaseChain(c *chain) {
-	if c != nil && c.buffer != nil {
-		chainBuffers.Put(c.buffer)
-		ops.chainRoom.free.Add(1)
-	}
 }
 
 // write makes the request's own piece, and as many more as it can. A later piece that is refused is left to its own request.

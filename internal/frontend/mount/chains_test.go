@@ -94,3 +94,27 @@ func TestLongWritesOutliveCrashesAtAnyMoment(t *testing.T) {
 		a.wantContent("frame", text)
 	}
 }
+
+func TestASuccessorCopiesNoPieceAgain(t *testing.T) {
+	a, b := withKeeper(t, mount.RulePromptReplies)
+	if allowsStores(t) {
+		t.Skip("the kernel copies by itself where mappings can be written")
+	}
+	text := randomText(1, 2*fusedev.MaxIO+9)
+	a.write("from", text)
+	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
+	rival := a.open("to", os.O_WRONLY)
+	var copier errgroup.Group
+	var copied int
+	copier.Go(func() (err error) {
+		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
+		return err
+	})
+	eventually(t, "the pieces are made", func() bool { return a.stat("to").Size == int64(len(text)) })
+	writeAt(t, rival, int64(len(text)-5), "later")
+	b.crash()
+	must(t, copier.Wait())
+	wantEqual(t, "the count", copied, len(text))
+	a.wantContent("to", text[:len(text)-5]+"later")
+	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
+}

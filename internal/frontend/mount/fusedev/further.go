@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-// MostFurtherNotes is how many more notes a large write can have, for changes that it makes beside its own.
+// MostFurtherNotes is how many more notes a large write or a copy can have, for changes that it makes beside its own.
 const MostFurtherNotes = 7
 
 // further lies at the end of a buffer, where no request is read to.
@@ -18,7 +18,7 @@ const furtherAt = bufferSize - unsafe.Sizeof(further{})
 
 func (r *Request) further() *further { return (*further)(unsafe.Pointer(&r.buf[furtherAt])) }
 
-// BeginFurtherNotes returns zeroed memory that is kept as Notes is. The request must be a new write of at least half of MaxIO.
+// BeginFurtherNotes returns zeroed memory that is kept as Notes is. The request must be new, and a copy or a write of at least half of MaxIO.
 func (r *Request) BeginFurtherNotes() *[MostFurtherNotes][NotesSize]byte {
 	f := r.further()
 	clear(f.notes[:])

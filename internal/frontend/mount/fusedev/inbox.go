@@ -121,12 +121,12 @@ func (in *Inbox) trim() {
 	}
 }
 
-// file makes the cell stand for the request in a buffer, and returns the request. A large one keeps the buffer.
+// file makes the cell stand for the request in a buffer, and returns the request. A large one keeps the buffer, as does a copy, for its further notes.
 func (in *Inbox) file(c *cell, buffer int64) (request []byte, keepsBuffer bool) {
 	b := &in.shared.buffers[buffer]
 	c.unique.Store(0)
 	c.buffer, c.panics, c.notes = buffer, 0, [NotesSize]byte{}
-	if length := b.header().Length; int(length) <= len(c.request) {
+	if length := b.header().Length; int(length) <= len(c.request) && Opcode(b.header().Opcode) != CopyRange {
 		c.buffer = inCell
 		copy(c.request[:], b[:length])
 	}
