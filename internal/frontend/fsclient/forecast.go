@@ -12,8 +12,6 @@ import (
 const (
 	// staysSmall is the largest mean size at which files' bytes cost less than having them on other shards would.
 	staysSmall = 256 << 10
-	// Files that are larger on average are mostly small if three in four are small, and their mean is at most mostlySmallMean.
-	mostlySmallMean = 4 * staysSmall
 	// A mean counts once it has leastInFolder files, or leastAnywhere if they are from other folders.
 	leastInFolder, leastAnywhere = 4, 32
 	// A mean of mostSampled files loses half its weight.
@@ -68,14 +66,7 @@ func (c fileClass) anywhere() fileClass { return fileClass{suffix: c.suffix} }
 func (c fileClass) anyName() fileClass  { return fileClass{dir: c.dir} }
 
 // sizeSample has the files that were closed, and the bytes of those and of the large ones that are still being written.
-type sizeSample struct {
-	files, bytes uint64
-	large        uint64 // files, closed or not, that have outgrown staysSmall
-}
-
-func (s sizeSample) isMostlySmall() bool {
-	return s.files >= leastInFolder && 4*s.large <= s.files && s.bytes <= s.files*mostlySmallMean
-}
+type sizeSample struct{ files, bytes uint64 }
 
 func (s sizeSample) isLarge() bool { return s.bytes > s.files*staysSmall }
 
@@ -88,17 +79,17 @@ type newFile struct {
 }
 
 // small goes by the narrowest class that has shown something.
-func (f *forecast) small(class fileClass) (small, mostly bool) {
+func (f *forecast) small(class fileClass) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, c := range []fileClass{class, class.anywhere(), class.anyName()} {
 		if sample := f.sizes[c]; sample.isLarge() {
-			return false, sample.isMostlySmall()
+			return false
 		} else if sample.files >= leastAnywhere || sample.files >= leastInFolder && c.dir != 0 {
-			return true, false
+			return true
 		}
 	}
-	return false, false
+	return false
 }
 
 // begin reports whether the file before this one has been closed. Until created, the answer for any other is no.
@@ -150,14 +141,11 @@ func (f *forecast) learn(file *newFile, closed uint64) {
 		f.sizes = map[fileClass]sizeSample{}
 	}
 	size := max(min(file.size.Load(), mostSampled*staysSmall), file.sampled.Load()) // One huge file is forgotten like any other.
-	before, outgrown := file.sampled.Swap(size), uint64(0)
-	if before <= staysSmall && size > staysSmall {
-		outgrown = 1
-	}
+	grown := size - file.sampled.Swap(size)
 	for _, c := range []fileClass{file.class, file.class.anywhere(), file.class.anyName()} {
-		sample := sizeSample{f.sizes[c].files + closed, f.sizes[c].bytes + size - before, f.sizes[c].large + outgrown}
+		sample := sizeSample{f.sizes[c].files + closed, f.sizes[c].bytes + grown}
 		if sample.files == mostSampled {
-			sample = sizeSample{sample.files / 2, sample.bytes / 2, sample.large / 2}
+			sample = sizeSample{sample.files / 2, sample.bytes / 2}
 		}
 		f.sizes[c] = sample
 	}

@@ -44,10 +44,7 @@ func (o *owner) homeFor(c *fsop.Change, writer ident.Zone) ident.Shard {
 		return beside.Shard()
 	}
 	home := o.id
-	if kind == syscall.S_IFREG && !c.Create.Small && c.Create.MostlySmall && !h.Journal.Congested() {
-		// Each would hold its folder's lock through a transaction, for the sake of a few. So they leave only once those slow this node.
-		home = quickHome(home, h.config.Load(), h.Journal.CommitTimes(), h.Random)
-	} else if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.createLimiter.crowded(c, h.Clock.Now()) {
+	if kind == syscall.S_IFDIR || kind == syscall.S_IFREG && !c.Create.Small && h.createLimiter.crowded(c, h.Clock.Now()) {
 		home = ident.Shard(h.Random.IntN(len(h.config.Load().Shards)))
 	}
 	if kind == syscall.S_IFREG && c.Create.Frame {
