@@ -178,8 +178,12 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	early := &earlyAnswer{}
 	if !ticket.Retry {
 		d.learnUnmade(now, false)
-		early = c.early.expect(ticket)
-		defer c.early.forget(ticket)
+		early = c.early.expect(ticket, announcementsIn(ctx))
+		defer func() {
+			if c.early.forget(ticket); early.announced && RuleAnnouncedOnce.Kept() {
+				d.change.Create.Announced = true
+			}
+		}()
 	}
 	ask := c.holder.Ask()
 	reply, err := method.CallUnless(ctx, c.wire, addr, d.change, early.committed, placed, payload)

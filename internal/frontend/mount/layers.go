@@ -67,6 +67,7 @@ type nameOps struct {
 	*services
 	*attributes
 	moves    moves
+	crowds   crowds
 	dispatch func(fusedev.Opcode, *request, *node) error // answers a stand-in's request for the node that it stands for
 }
 

@@ -60,6 +60,7 @@ type owner struct {
 	commits *commit.Pipeline
 
 	transactions transactions
+	spares       spareNumbers
 	accounting   accounting
 	treeJobs     treeJobs
 	watches      watches
