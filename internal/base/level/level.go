@@ -89,6 +89,3 @@ var Watching = Gate{6, "watching for changes"}
 
 // ChainedWrites have a condition that a node of 0.5.0 would ignore.
 var ChainedWrites = Gate{6, "chaining the pieces of a long write"}
-
-// AnnouncedCreates lets a client hear of its new file before the commit. A node of 0.5.0 would make a lost one again, under another number.
-var AnnouncedCreates = Gate{6, "announcing new files"}

@@ -178,12 +178,8 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	early := &earlyAnswer{}
 	if !ticket.Retry {
 		d.learnUnmade(now, false)
-		early = c.early.expect(ticket, announcementsIn(ctx))
-		defer func() {
-			if c.early.forget(ticket); early.announced && RuleAnnouncedOnce.Kept() {
-				d.change.Create.Announced = true
-			}
-		}()
+		early = c.early.expect(ticket)
+		defer c.early.forget(ticket)
 	}
 	ask := c.holder.Ask()
 	reply, err := method.CallUnless(ctx, c.wire, addr, d.change, early.committed, placed, payload)

@@ -21,14 +21,11 @@ type earlyAnswer struct {
 	// reply is set before committed is closed.
 	reply     fsop.Reply
 	committed chan struct{}
-	// announcements, unless nil, is given the attributes of an announced file. announced is final after forget.
-	announcements chan<- fsop.Attr
-	announced     bool
 }
 
 // expect is called before a change's first try is sent. forget must follow.
-func (e *earlyAnswers) expect(ticket fsop.Ticket, announcements chan<- fsop.Attr) *earlyAnswer {
-	a := &earlyAnswer{committed: make(chan struct{}), announcements: announcements}
+func (e *earlyAnswers) expect(ticket fsop.Ticket) *earlyAnswer {
+	a := &earlyAnswer{committed: make(chan struct{})}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.bySeq == nil {

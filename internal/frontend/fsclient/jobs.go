@@ -18,11 +18,6 @@ func (c *Client) noticeTaker(count JobCounter) func([]byte) {
 			c.early.take(report)
 			return
 		}
-		announcement := new(fsop.Announcement)
-		if _, err := announcement.UnmarshalMsg(notice); err == nil {
-			c.early.announce(announcement)
-			return
-		}
 		var wish fsop.CountJobs
 		if _, err := wish.UnmarshalMsg(notice); err != nil || count == nil {
 			return

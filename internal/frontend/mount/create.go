@@ -1,68 +1,35 @@
 package mount
 
 import (
-	"context"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// create answers only after the commit, since the kernel tells inotify of the file as soon as it has the answer. In a crowded folder
-// that nobody watches it may answer with a birth instead.
+// create answers only after the commit, since the kernel tells inotify of the file as soon as it has the answer.
 func (ops *nameOps) create(r *request, dir *node) error {
 	in, rest := fusedev.Parse[fuse.CreateIn](r)
 	name, _ := fusedev.CutName(rest)
 	at, op := place{dir, name}, fsop.Create{Name: name, Mode: in.Mode, WillClose: in.Flags&unix.O_ACCMODE != unix.O_RDONLY}.WithUmask(in.Umask)
-	trail := ops.trailOf(r.Thread())
-	c := &creation{at: at, op: op, flags: in.Flags, repeated: trail.mayRepeat() || r.Replayed()}
-	if mayBeSentBack := !trail.wasStale.Swap(false) && !c.repeated; mayBeSentBack && ops.crowds.admit(r, dir) {
-		c.crowded = true
-		defer dir.leaveCrowd()
-	}
-	err := ops.changeNames(r, func() error { return ops.createOrOpen(r, c) }, at)
-	if dir.noteAnswer(); c.birth != nil {
-		_ = c.birth.Await(r.Context()) // It uses this request's receipt. The caller hears of the outcome in its GETATTR.
-	}
-	return err
-}
-
-// creation is a CREATE that is being answered.
-type creation struct {
-	at       place
-	op       fsop.Create
-	flags    uint32
-	repeated bool // it may have had the one ESTALE that the kernel hides
-	crowded  bool // it may be answered before its commit
-	birth    *fsclient.Birth
-}
-
-// send makes the file, or begins its birth.
-func (c *creation) send(r *request, client *fsclient.Client) (attr fsop.Attr, err error) {
-	return newInodeBy(r, c.at.dir, c.op, func(ctx context.Context, user fsop.User, op fsop.Create) (fsop.Attr, error) {
-		if !c.crowded {
-			return client.Create(ctx, user, op)
-		}
-		attr, c.birth, err = client.BeginCreate(ctx, user, op)
-		return attr, err
-	})
+	repeated := ops.trailOf(r.Thread()).mayRepeat() || r.Replayed()
+	return ops.changeNames(r, func() error { return ops.createOrOpen(r, at, op, in.Flags, repeated) }, at)
 }
 
 // tmpfile makes a file with no name.
 func (ops *nameOps) tmpfile(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.CreateIn](r)
-	attr, err := newInodeBy(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask), ops.client.Create)
+	attr, err := ops.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask))
 	if err != nil {
 		return err
 	}
 	n := ops.referenceUnplaced(ops.idOf(attr.Ino), &attr)
 	attr.Nlink = 1 // the kernel takes one off (d_tmpfile in fs/dcache.c)
-	return ops.answerCreate(r, dir, n, in.Flags|openedByMaker, nil, func() (fsop.Attr, error) { return attr, nil })
+	return ops.answerCreate(r, dir, n, in.Flags|openedByMaker, func() (fsop.Attr, error) { return attr, nil })
 }
 
 // setCreator records that the caller's next GETATTR is part of its open, unless a timeout may spare it that request.
@@ -87,34 +54,20 @@ func (n *node) takeCreator(caller thread.ID) bool {
 	return true
 }
 
-// noteAsker comes first in a GETATTR. It reports whether that is part of the open that has made the file, once that may return.
-func (ops *nameOps) noteAsker(r *request, n *node) (isCreator bool, _ error) {
-	if n.isDir {
-		return false, n.holdWatcher(r)
-	}
-	if isCreator = n.takeCreator(r.Thread()); isCreator {
-		ops.crowds.noteCheck(r)
-	}
-	if b := n.takeBirth(r.Thread()); b != nil {
-		return isCreator, b.finishOpen(r.Context(), ops.openFiles)
-	}
-	return isCreator, nil
-}
-
-// createOrOpen answers once the file exists, or its birth has begun.
-func (ops *nameOps) createOrOpen(r *request, c *creation) error {
-	for at, flags := c.at, c.flags; ; {
-		attr, err := c.send(r, ops.client)
+// createOrOpen answers once the file exists.
+func (ops *nameOps) createOrOpen(r *request, at place, op fsop.Create, flags uint32, repeated bool) error {
+	for {
+		attr, err := ops.newInode(r, at.dir, op)
 		if err == nil {
 			n, _ := ops.reference(r.Thread(), &attr, at)
 			n.setCreator(r.Thread())
 			ops.noteRoute(r, ops.trailOf(r.Thread()), at, &fsop.Inode{Attr: attr})
-			return ops.answerCreate(r, at.dir, n, flags, c.birth, func() (fsop.Attr, error) { return attr, nil })
+			return ops.answerCreate(r, at.dir, n, flags, func() (fsop.Attr, error) { return attr, nil })
 		}
 		if !errors.Is(err, unix.EEXIST) || flags&unix.O_EXCL != 0 {
 			return err
 		}
-		if err := ops.openExisting(r, at, flags, c.repeated); !errors.Is(err, unix.ENOENT) {
+		if err := ops.openExisting(r, at, flags, repeated); !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}
@@ -146,7 +99,7 @@ func (ops *nameOps) openExisting(r *request, at place, flags uint32, repeated bo
 		return unix.ESTALE // the reply would set the size of a file that may have pages
 	}
 	n, _ := ops.reference(r.Thread(), &attr, at)
-	return ops.answerCreate(r, at.dir, n, flags&^openedByMaker|openedByOther, nil, func() (fsop.Attr, error) {
+	return ops.answerCreate(r, at.dir, n, flags&^openedByMaker|openedByOther, func() (fsop.Attr, error) {
 		if flags&unix.O_TRUNC != 0 {
 			n.changers.addAnyone()
 		}
@@ -183,9 +136,9 @@ func (ops *nameOps) mayOpenExisting(r *request, attr *fsop.Attr, want uint32, re
 	return unix.EACCES
 }
 
-// answerCreate gives the kernel a node that has been referenced for it, with the attributes that last returns. begun may be nil.
-func (ops *nameOps) answerCreate(r *request, dir, n *node, flags uint32, begun *fsclient.Birth, last func() (fsop.Attr, error)) error {
-	opened, err := ops.opened(r, n, flags, begun)
+// answerCreate gives the kernel a node that has been referenced for it, with the attributes that last returns.
+func (ops *nameOps) answerCreate(r *request, dir, n *node, flags uint32, last func() (fsop.Attr, error)) error {
+	opened, err := ops.opened(r, n, flags)
 	var attr fsop.Attr
 	if err == nil {
 		if attr, err = ops.changeFile(r, n, fileChange{bytes: flags&unix.O_TRUNC != 0, setsSize: true, under: dir}, last); err != nil {

@@ -14,14 +14,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// newInodeBy makes an inode under a new name, as the caller.
-func newInodeBy(r *request, dir *node, op fsop.Create, create func(context.Context, fsop.User, fsop.Create) (fsop.Attr, error)) (attr fsop.Attr, err error) {
+// newInode makes an inode under a new name.
+func (ops *nameOps) newInode(r *request, dir *node, op fsop.Create) (attr fsop.Attr, err error) {
 	op.Dir = dir.ino
 	if op.Mode&unix.S_ISGID != 0 { // The caller's groups decide whether the bit stays.
-		return create(r.Context(), userOf(r), op)
+		return ops.client.Create(r.Context(), userOf(r), op)
 	}
 	err = asCaller(r, func() fsop.User { return userOf(r) }, func(user fsop.User) (err error) {
-		attr, err = create(r.Context(), user, op)
+		attr, err = ops.client.Create(r.Context(), user, op)
 		return err
 	}, dir)
 	return attr, err
@@ -29,7 +29,7 @@ func newInodeBy(r *request, dir *node, op fsop.Create, create func(context.Conte
 
 func (ops *nameOps) makeEntry(r *request, dir *node, op fsop.Create) error {
 	return ops.changeNames(r, func() error {
-		attr, err := newInodeBy(r, dir, op, ops.client.Create)
+		attr, err := ops.newInode(r, dir, op)
 		if err != nil {
 			return err
 		}

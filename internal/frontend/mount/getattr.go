@@ -20,9 +20,7 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 		}
 	}
 	ops.confirmMove(r.Thread(), n)
-	if isCreator, err := ops.noteAsker(r, n); err != nil {
-		return err
-	} else if isCreator {
+	if n.takeCreator(r.Thread()) {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
 		return nil

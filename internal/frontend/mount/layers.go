@@ -67,7 +67,6 @@ type nameOps struct {
 	*services
 	*attributes
 	moves    moves
-	crowds   crowds
 	dispatch func(fusedev.Opcode, *request, *node) error // answers a stand-in's request for the node that it stands for
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
@@ -41,9 +40,6 @@ func (n *node) freeUpTo(serial uint64) {
 type trail struct {
 	caller thread.ID
 	record *ledger.Record[trailRecord]
-
-	// wasStale is set if any of its requests has failed with ESTALE since its last CREATE.
-	wasStale atomic.Bool
 
 	absent  absences
 	routes  routes

@@ -954,8 +954,8 @@ func (z *CloseCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -988,8 +988,6 @@ func (z *Create) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.WillClose)
-	o = msgp.AppendBool(o, z.Announce)
-	o = msgp.AppendBool(o, z.Announced)
 	return
 }
 
@@ -1143,22 +1141,6 @@ func (z *Create) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Announce, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Announce")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Announced, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Announced")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1179,7 +1161,7 @@ func (z *Create) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + z.Whole.Attrs.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize
 	return
 }
 

@@ -3,7 +3,7 @@ package fsop
 import "github.com/shoal-fs/shoal/internal/base/ident"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple SyncReport Announcement
+//msgp:vartuple SyncReport
 //msgp:limit arrays:65536
 
 // SyncReport is a replica's notice to a client that it has synced the record of a change. Those of two volumes for one
@@ -15,11 +15,4 @@ type SyncReport struct {
 	Pos    ident.Pos
 	Volume ident.Volume
 	Reply  []byte // as the owner will send it
-}
-
-// Announcement is an owner's notice to a client that it has logged a create, and lets no read pass it. The record may still be lost, but
-// no other inode will get the number. It begins with a structure, so it cannot be taken for another notice.
-type Announcement struct {
-	Attr Attr
-	Seq  uint64
 }

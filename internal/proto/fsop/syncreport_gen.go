@@ -12,63 +12,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Attr.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Attr")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Seq)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Attr.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Attr")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seq")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Announcement) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *SyncReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6

@@ -23,8 +23,6 @@ type Request struct {
 	PayloadLength int
 	// Home is the shard on which a Create puts its inode.
 	Home ident.Shard
-	// Number, unless zero, is that of the inode, if it is born in one record with its name. No other inode has had it.
-	Number ident.Ino
 	// Facts is what other shards have told about this attempt.
 	Facts Facts
 	// Since is when the change began, once it has lost a race. Its names go to the oldest that wants them.

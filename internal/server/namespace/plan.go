@@ -165,9 +165,6 @@ func (p *planner) placeFor(c *fsop.Create) (*place, error) {
 }
 
 func (p *planner) create(c *fsop.Create) ([]Step, error) {
-	if c.Announced {
-		return nil, syscall.ESTALE
-	}
 	at, err := p.placeFor(c)
 	if err != nil {
 		return nil, err
@@ -210,7 +207,7 @@ func (p *planner) create(c *fsop.Create) ([]Step, error) {
 	}
 	p.txn.Creates = true
 	// The number is final if the inode is born in this record. Otherwise it only says which shard will give one.
-	ino := cmp.Or(p.req.Number, ident.NewIno(p.req.Home, p.txn.pos))
+	ino := ident.NewIno(p.req.Home, p.txn.pos)
 	return []Step{{Ino: ino, Birth: born, Maker: p.makerOf(&born.Attr), Closer: p.txn.closer}, at.becomes(fsop.Entry{Ino: ino, Type: born.Type()})}, nil
 }
 

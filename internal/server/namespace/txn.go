@@ -144,9 +144,6 @@ func (t *Txn) putNew(key string, value []byte) {
 	t.draft.set(key, value)
 }
 
-// Born returns the inode that the record makes, or zero.
-func (t *Txn) Born() ident.Ino { return t.born }
-
 // IsNew reports whether a key that the record writes is known to have had no value, which saves a read of the bucket.
 func (t *Txn) IsNew(key string) bool { return t.unused[key] }
 

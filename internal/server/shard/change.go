@@ -268,8 +268,6 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		proposal.Build = func(t *namespace.Txn) (err error) {
 			o.noteFirstRenewal(req)
 			req.Maker = unclosedFiles{o}.judge(req)
-			m.number = numberFor(o, req)
-			req.Number = m.number
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}
@@ -288,8 +286,6 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		unsettled, err := o.commits.Submit(ctx, proposal)
 		if unsettled != nil {
 			req.Logged = true
-
-			m.announce()
 			o.clearOuts.note(o, req.Change, !unsettled.MaySettleLater())
 		}
 		if unsettled != nil && (unfinished || outcome.Plan != nil || !unsettled.MaySettleLater()) {

@@ -12,11 +12,7 @@ import (
 func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*fsop.DraftsReply, error) {
 	if len(req.Doubted) > 0 {
 		// A rename usually follows a close at once, and builds on its record.
-		logged := func(r *commit.Record, t *namespace.Txn) {
-			p.commits.MarkUnseen(r, t)
-			noteNumbers(p.owner, r, t) // A burst of empty files has no other records to get its first spare numbers from.
-		}
-		if err := p.commits.Propose(ctx, &commit.Proposal{Answer: logged, Build: func(t *namespace.Txn) error {
+		if err := p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) error {
 			if err := t.MarkShort(req.Client, req.Doubted); err != nil {
 				return err
 			}

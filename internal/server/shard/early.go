@@ -36,9 +36,6 @@ type maker struct {
 	alone bool
 	// early is set if a client may learn of the record before the owner hears of its commit.
 	early bool
-	// number is the spare one that the change's file is to take, or zero. announces is set once the client may be told of that file.
-	number    ident.Ino
-	announces bool
 	// confirmed is as in commit.Pipeline.TakeTurn.
 	confirmed bool
 }
@@ -54,25 +51,15 @@ func newMaker(o *owner, req *namespace.Request) *maker {
 // prepareAnswer is a commit.Proposal's Answer. It renews the maker's leases, and has the replicas answer the maker
 // themselves if the record needs nothing but its commit.
 func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
-	if noteNumbers(m.owner, r, t); m.answer == nil || m.ticket.Retry { // After a retry, the client could not tell from when a lease runs.
+	if m.answer == nil || m.ticket.Retry { // After a retry, the client could not tell from when a lease runs.
 		return
 	}
 	o := m.owner
 	m.renewal = m.renew(r, t)
-	reports, numbered := o.log.WorthReporting(), m.number != 0 && m.number == t.Born()
-	early := m.alone && (reports || numbered) && !m.sharesSize(r) && o.commits.MarkEarly(r)
-	if m.early, m.announces = r.MayBeEarly(), early && numbered; early && reports {
+	early := m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r)
+	if m.early = r.MayBeEarly(); early {
 		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal, Unaudited: m.unaudited}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
-	}
-}
-
-// announce follows the logging of the change's record.
-func (m *maker) announce() {
-	if m.announces {
-		notices := m.owner.host.Server.Notices()
-		notices.Add(m.Client, &fsop.Announcement{Attr: m.answer.Result.Attr, Seq: m.ticket.Seq})
-		notices.Send()
 	}
 }
 
@@ -94,7 +81,7 @@ func (m *maker) renew(r *commit.Record, t *namespace.Txn) *fsop.Renewal {
 		if key := fsop.NameKey(named.Dir, named.Name); named.Ino != 0 && !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
-		if named.Ino != 0 && named.Ino == t.Born() {
+		if named.Ino == ident.NewIno(o.id, r.Pos()) {
 			keys = append(keys, fsop.AttrKey(named.Ino))
 		}
 	}

@@ -60,7 +60,6 @@ type owner struct {
 	commits *commit.Pipeline
 
 	transactions transactions
-	spares       spareNumbers
 	accounting   accounting
 	treeJobs     treeJobs
 	watches      watches

@@ -6,8 +6,6 @@ var oldRenameCalls = []uint64{unix.SYS_RENAME}
 
 var oldCreateCalls = []uint64{unix.SYS_MKDIR, unix.SYS_SYMLINK, unix.SYS_LINK}
 
-var oldOpenCalls = []uint64{unix.SYS_OPEN, unix.SYS_CREAT}
-
 // rmdir has the number of the 32-bit oldlstat.
 var oldPathCalls = []uint64{unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_UNLINK, unix.SYS_READLINK, unix.SYS_ACCESS}
 
