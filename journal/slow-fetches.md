@@ -34,3 +34,11 @@ Each stream took a third of the mount's cache for its read-ahead, so they evicte
 Every stream also stays within 16 MiB until a read has waited 30 ms. On four cores, eight streams from a node's disk went from 656 and 667 MiB/s to between 1,098 and 1,196, and from 2.5 CPU-seconds a GiB on the node to 1.4.
 
 An even share alone still fetched 7% too much, since the first stream takes all before the others begin. Counting unread windows was dropped on paper: read-ahead that its reader has abandoned would hold the room until it was evicted.
+
+## Read-ahead that nobody read
+On 24 nodes with full links, only 74% of the bytes sent were ever read, and 61% on six. Part of that was the evictions above. The rest was read-ahead past the end of a run: after 1 MiB in order, a client fetched up to 24 times as much.
+
+A client now remembers its last 32 runs from a file's start, and 32 from elsewhere (`fsclient/habits.go`). It reads ahead only as far as seven in eight of those went that had come as far. So equal runs are fetched at full depth with no waste, and one that outlasts them pays one wait.
+`shoal bench hot-set` with two Go clients of 32 MiB had the nodes send 1.21 times what was read before, and about 1.0 after, in one run each on loopback. A few of its reads hit the client's cache.
+
+Two options were dropped on paper. A gain that falls with the waste would slow every whole file, and still fetch a window too many. Cancelling at `Close` comes too late, since on a full link the replies are already queued at the node.

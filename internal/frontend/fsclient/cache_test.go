@@ -126,7 +126,7 @@ func TestReadAheadShrinksWhenItIsEvictedUnread(t *testing.T) {
 	file := &fsop.Attr{Size: 1 << 40}
 	offset := uint64(0)
 	read := func(missed bool) (ahead uint64) {
-		s.advance(file, offset, offset+fsop.MaxIO, 1<<30, missed)
+		s.advance(new(habits), file, offset, offset+fsop.MaxIO, 1<<30, missed)
 		offset += fsop.MaxIO
 		return s.aheadTo - offset
 	}

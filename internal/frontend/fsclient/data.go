@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,7 @@ type dataCache struct {
 	disk      *diskcache.Cache // nil if there is none
 	inflow    inflow
 	streamers streamers
+	habits    habits
 	// flushed has the first windows' ids of some chunks for which readFresh has failed.
 	flushed [256]atomic.Uint64
 }
@@ -191,6 +193,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 
 // fetch fills an extent from the disk cache, and what that lacks from a site cache or the nodes.
 func (c *Client) fetch(name chunk.Name, ref fsop.ChunkRef, e *extent, fresh bool) {
+	growStack()
 	data, lacking := c.data.disk.Read(name, diskcache.Range{From: e.from, To: e.to})
 	if e.fromDisk.Store(lacking.Len() == 0); lacking.Len() > 0 {
 		rest := &extent{from: lacking.From, to: lacking.To}
@@ -218,6 +221,15 @@ func (c *Client) fetch(name chunk.Name, ref fsop.ChunkRef, e *extent, fresh bool
 	c.data.inflow.end(e.to-e.from, len(data), c.clock.Now())
 	close(e.done)
 	e.release()
+}
+
+// growStack gives a new goroutine the stack that a call needs, while there are few frames to move. Growing it from deep
+// inside the call took a tenth of a mount's time for a tile.
+//
+//go:noinline
+func growStack() {
+	var frame [10 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // fetchFromNodes sets the data or the error of an extent that no reader waits for.

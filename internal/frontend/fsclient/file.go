@@ -87,6 +87,7 @@ func (f *File) Close() {
 		return
 	}
 	f.client.files.Delete(f)
+	f.endStream()
 	f.giveUpMaking()
 	if f.client.opened.count(f.ino, -1, 0) {
 		f.client.refund(f.ino)

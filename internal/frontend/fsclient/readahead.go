@@ -43,18 +43,21 @@ type stream struct {
 	loadedTo           uint64 // the first chunk that the nodes have not been told to load
 	// halvings shrinks the read-ahead each time that some of it is evicted unread.
 	halvings uint
+	noted    bool   // The run is among the client's habits.
 	paged    bool   // the reads fill a kernel's pages
 	halvedAt uint64 // where halvings last changed
 }
 
 // advance notes a read, and returns the range to read ahead. limit is the most that the cache can spare.
-func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool) (from, to uint64) {
+func (s *stream) advance(past *habits, file *fsop.Attr, offset, end, limit uint64, missed bool) (from, to uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.version != file.DataVersion {
 		s.version, s.aheadFrom, s.aheadTo, s.loadedTo = file.DataVersion, 0, 0, 0
 	}
 	if skew := min(s.run, maxSkew); offset > s.next+skew || offset+skew < s.next {
+		s.noteEnd(past, true)
+		s.noted = false
 		s.next, s.run, s.aheadFrom, s.aheadTo, s.loadedTo, s.halvings = end, 0, 0, 0, 0, 0
 		return 0, 0
 	}
@@ -62,13 +65,16 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 		s.run += end - max(offset, s.next)
 		s.next = end
 	}
+	if s.next >= file.Size {
+		s.noteEnd(past, false)
+	}
 	if missed && offset >= s.aheadFrom && end <= s.aheadTo {
 		s.halvings = min(s.halvings+1, 4)
 		s.aheadTo, s.halvedAt = 0, s.next
 	} else if s.halvings > 0 && s.next > s.halvedAt+regrowAfter {
 		s.halvings, s.halvedAt = s.halvings-1, s.next
 	}
-	if s.run < minRun || s.paged && s.run < pagedRun {
+	if !s.isLong() {
 		return 0, 0
 	}
 	gain := uint64(slowGain)
@@ -76,12 +82,13 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 		gain = fastGain
 	}
 	size := min(s.run*gain, min(limit, maxReadAhead)>>s.halvings)
-	from, to = max(s.aheadTo, s.next), min(s.next+size, file.Size)
-	if size >= 2*windowSize && to < file.Size {
+	last := s.next + min(file.Size-min(s.next, file.Size), past.likelyRest(s.run == s.next, s.run))
+	from, to = max(s.aheadTo, s.next), min(s.next+size, last)
+	if size >= 2*windowSize && to < last {
 		to -= to % windowSize
 	}
 	// Requests are worth sending only once they are large.
-	if from >= to || to < file.Size && to-from < min(size/2, windowSize) {
+	if from >= to || to < last && to-from < min(size/2, windowSize) {
 		return 0, 0
 	}
 	if s.aheadTo < s.next {
@@ -89,6 +96,27 @@ func (s *stream) advance(file *fsop.Attr, offset, end, limit uint64, missed bool
 	}
 	s.aheadTo = to
 	return from, to
+}
+
+// isLong reports whether the run is long enough to read ahead of. It needs mu.
+func (s *stream) isLong() bool { return s.run >= minRun && (!s.paged || s.run >= pagedRun) }
+
+// noteEnd tells of the run once. It needs mu.
+func (s *stream) noteEnd(past *habits, stopped bool) {
+	if s.isLong() && !s.noted {
+		past.note(s.run == s.next, pastRun{s.run, stopped})
+		s.noted = true
+	}
+}
+
+// endStream follows a file's last read.
+func (f *File) endStream() {
+	s, data := &f.stream, &f.client.data
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.noteEnd(&data.habits, true); s.isLong() {
+		data.streamers.leave(s)
+	}
 }
 
 func (s *stream) ran(bytes uint64) bool {
@@ -159,7 +187,7 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 	if !far {
 		most = min(most, nearAhead)
 	}
-	from, to := f.stream.advance(&inode.Attr, offset, end, most, missed)
+	from, to := f.stream.advance(&c.data.habits, &inode.Attr, offset, end, most, missed)
 	if f.readOnce.Load() && min(windowEnd(offset), inode.Size) <= end && f.stream.ran(end) {
 		c.dropWindow(ctx, inode, offset)
 	} else if passing && windowEnd(offset) <= end && f.stream.ran(2*maxSkew) {

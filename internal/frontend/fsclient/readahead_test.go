@@ -2,6 +2,7 @@ package fsclient_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"syscall"
 	"testing"
@@ -77,6 +78,25 @@ func TestStreamsThatShareACacheFetchEachByteOnce(t *testing.T) {
 		}
 		if fetched := reader.Stats().FetchedBytes; fetched < streams*size || fetched > streams*size*105/100 {
 			t.Errorf("%d bytes were fetched for %d", fetched, streams*size)
+		}
+	})
+}
+
+func TestReadAheadLearnsWhereRunsStopAndStillServesOneThatGoesOn(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		const piece, part, size = 256 << 10, 1 << 20, 4 << 20
+		for i, run := range []struct{ read, fetched uint64 }{{part, size - part}, {part, size - part}, {part, part}, {part, part}, {2 * part, size - part}} {
+			ino := p.create(ctx, fmt.Sprint(i), make([]byte, size)).Ino()
+			time.Sleep(10 * time.Second) // until the file is leased again
+			before, f := p.b.Stats().FetchedBytes, p.b.Open(ino)
+			for at := uint64(0); at < run.read; at += piece {
+				must(f.Read(ctx, make([]byte, piece), part+at))
+			}
+			f.Close()
+			time.Sleep(time.Second)
+			if fetched := p.b.Stats().FetchedBytes - before; fetched != run.fetched {
+				p.Errorf("run %d read %d bytes, and %d were fetched", i, run.read, fetched)
+			}
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (all *streamers) share(s *stream, has, wants, room uint64, now clock.Instan
 	return share
 }
 
-// leave is for a stream that has reached its file's end.
+// leave is for a stream that has reached its file's end, or has been closed.
 func (all *streamers) leave(s *stream) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
