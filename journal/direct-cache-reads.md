@@ -45,10 +45,35 @@ Here 400 MiB were cached beside a loop of small syncs, on a busy machine, four t
 
 A cache therefore fills half as fast on this disk. It has not been run on separate machines since.
 
+## Answering from the goroutine that reaps
+A tile had passed through five goroutines. Now the one that reads the request starts it, and the one that reaps checks it and replies (`cache/disktiles.go`). A batch of more than eight is shared out, so that one processor is no limit.
+These are three alternating runs on the same kind of machine, with the same load.
+
+| The nodes' µs for a tile | 64 threads | 8 threads | Thousands a second, of 64 |
+| --- | --- | --- | --- |
+| Before (3791c6ee) | 86, 93, 94 | 190, 202, 214 | 30, 28, 28 |
+| **The reaper replies** | 67, 74, 68 | 151, 176, 159 | 29, 25, 28 |
+| And the request's goroutine calls `io_submit` itself | 78, 86, 91 | 147, 171, 173 | 25, 24, 23 |
+
+We expected the third row to win, since it saves one more turn. But it gives up the batches, and each call into the disk's driver leaves the virtual machine. It would also let a hung disk hold a connection.
+
+Three trials for long reads ran beside these, and none was kept. Cells are the nodes' CPU-seconds a GiB, for one stream.
+
+| | |
+| --- | --- |
+| As it is | 1.36, 1.48, 1.47 |
+| Buffers in huge pages | 1.51, 1.49, 1.47 |
+| No check on the node | 1.33, 1.26, 1.40 |
+| Records of our own after the TLS handshake, sealed without a copy | 1.34, 1.35, 1.33 |
+| All three | 1.13, 1.12, 1.13 |
+
+No trial made a stream measurably faster. So even a record layer of our own, with the review that it would need, does not reach the aim. On a Xeon, the node's time was 27% AES, 21% TCP, 17% checksums, 14% copies and 5% the disk.
+What is left after those trials is mostly the first two, which only kernel TLS with a network card's help would remove.
+
 ## What stands in the way
 The aims were 60 µs for a tile and 0.85 CPU-seconds a GiB, and both are missed.
 
-- A tile passes through five goroutines, and with idle processors each turn wakes a thread: that is the step from 68 to 90 µs. The rest of its profile is flat, with 15% in `io_submit`, 13% each in TLS and the socket, and 7% in checksums. Answering from the goroutine that reaps would save two turns. It was not built.
+- With idle processors, each of a tile's remaining turns wakes a thread. That is why eight threads cost twice as much as 64. The rest of its profile is flat, with 18% in `io_submit`, 17% in TLS, 13% in the socket and 7% in checksums.
 - A stream from memory is already over the aim, in TLS and TCP. Leaving a long read's check to its reader gave 1.24, 1.25 and 1.29 s/GiB and no speed for one stream. It was not kept, since readers would then be the ones to find a damaged disk.
 - The checksums that a node keeps in memory take 5 KB for each chunk, and at most an eighth as much as its memory cache. So 8 GiB of that cache covers 800 GB of chunks in use. A tile of any other chunk takes three reads and a thread.
 - The page cache no longer extends a node's memory cache, whose default is still a seventh of the machine. A larger share has not been tried.

@@ -5,6 +5,9 @@ import "sync"
 // depth bounds the reads that a Queue has in the kernel. A fast drive needs about half of that.
 const depth = 256
 
+// endedTogether is how many reads one goroutine ends. Their callers may do all their work there, which must not be left to one processor.
+const endedTogether = 8
+
 // Queue passes reads to the kernel, as many in one call as have gathered meanwhile. It has goroutines only while reads are
 // under way, and no caller ever waits for the kernel. Its zero value is ready for use.
 type Queue struct {
@@ -116,7 +119,12 @@ func (q *Queue) expect(kernel *ring, taken int) {
 
 // reaped ends some reads, and reports whether more are to come.
 func (q *Queue) reaped(outcomes []outcome) (more bool) {
-	q.finish(outcomes)
+	rest := outcomes
+	for ; len(rest) > endedTogether; rest = rest[endedTogether:] {
+		some := [endedTogether]outcome(rest)
+		q.running.Go(func() { q.finish(some[:]) })
+	}
+	q.finish(rest)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.inKernel -= len(outcomes)

@@ -73,6 +73,43 @@ func Await[T any](g *Guard, start func(end func(T, error))) (T, error) {
 	return *new(T), ErrStalled
 }
 
+// Begin is Await for a caller that does not wait. If it has begun, the caller starts a read that calls end. Then done is called
+// once, with the read's outcome or after Timeout with ErrStalled.
+func (g *Guard) Begin(done func(n int, err error)) (end func(n int, err error), begun bool) {
+	places, _, overdue := g.state()
+	if overdue {
+		return nil, false
+	}
+	select {
+	case places <- struct{}{}:
+	default:
+		return nil, false
+	}
+	began := time.Now()
+	var first sync.Once // of the end and the timeout
+	timeout := time.AfterFunc(Timeout, func() {
+		late := false
+		first.Do(func() {
+			late = true
+			g.note(began, +1)
+		})
+		if late {
+			done(0, ErrStalled)
+		}
+	})
+	return func(n int, err error) {
+		<-places
+		timeout.Stop()
+		inTime := false
+		if first.Do(func() { inTime = true }); !inTime {
+			g.note(began, -1)
+			return
+		}
+		g.note(began, 0)
+		done(n, err)
+	}, true
+}
+
 // ReadPatiently is for a reader that has no other source. It waits for the disk however long that takes, but shares Read's
 // bound on threads. Only the wait for a place ends with ctx.
 func ReadPatiently[T any](ctx context.Context, g *Guard, read func() (T, error)) (T, error) {

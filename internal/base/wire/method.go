@@ -168,6 +168,13 @@ func (m Method[Req, Resp]) HandleLater(s *Server, handler func(ctx context.Conte
 	})
 }
 
+// HandleLaterWithPayload is HandleLater for an answer with a payload, as a Handler returns it.
+func (m Method[Req, Resp]) HandleLaterWithPayload(s *Server, handler func(ctx context.Context, from creds.Identity, req *Req, payload []byte, answer func(*Resp, [][]byte, error))) {
+	m.register(s, func(ctx context.Context, from creds.Identity, req *Req, payload []byte, a answering) {
+		handler(ctx, from, req, payload, func(resp *Resp, parts [][]byte, err error) { a.finish(asMessage(resp), parts, err) })
+	})
+}
+
 func (m Method[Req, Resp]) register(s *Server, handler func(context.Context, creds.Identity, *Req, []byte, answering)) {
 	var checkIDs check[ident.Client]
 	if m.Role < creds.Admin {

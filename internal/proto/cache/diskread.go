@@ -7,14 +7,10 @@ import (
 	"os"
 
 	"github.com/shoal-fs/shoal/internal/base/directio"
-	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/stall"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
-
-// RuleVerifyPages keeps a damaged disk's bytes from a reader, who gets a part of a block with a new checksum.
-var RuleVerifyPages = rule.Declare("pages from a cache disk are checked against their checksums")
 
 const (
 	// largestBatched is the size above which a thread costs little beside the bytes.
@@ -29,40 +25,6 @@ type diskRead struct {
 	record diskRecord
 	blocks chunk.Summed
 	buffer wire.Lent // has the blocks' data
-}
-
-// diskPart is some bytes of a chunk, which need not be whole blocks.
-type diskPart struct {
-	record diskRecord
-	data   []byte
-	sum    uint32    // of data
-	buffer wire.Lent // has data
-}
-
-// readPart reads and verifies only the pages that have some bytes of a chunk. It needs the chunk's guide, and leaves all
-// trouble to readBlocks.
-func (d *disk) readPart(name chunk.Name, from, to int) (part diskPart, found bool) {
-	g := d.guides.find(name)
-	if g == nil || g.pageSums == nil {
-		return part, false
-	}
-	part.record, to = d.recordAt(g.at), min(to, g.length())
-	if part.record.segment == nil || from >= to {
-		return part, false
-	}
-	start, size := directio.Pages(int64(from), int64(to))
-	pages, buffer, err := part.record.readGuarded(int(start), min(int(start)+size, g.length()))
-	if err != nil {
-		return part, false
-	}
-	// The new checksum comes first, so that no moment is covered by neither.
-	part.data, part.buffer = pages[from-int(start):to-int(start)], buffer
-	part.sum = chunk.Sum(part.data)
-	if RuleVerifyPages.Kept() && !chunk.PagesMatch(name, int(start), pages, g.pageSums) {
-		return diskPart{}, false
-	}
-	part.record.use()
-	return part, true
 }
 
 // readBlocks finds a chunk, and reads and verifies only the blocks asked for.

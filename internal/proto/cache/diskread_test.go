@@ -155,3 +155,15 @@ func TestReadersGetRightBytesFromDisksThatKeepBeingDamaged(t *testing.T) {
 		}
 	})
 }
+
+// lendPart waits for startPart.
+func (l *Local) lendPart(name chunk.Name, from, to int) (part diskPart, found bool) {
+	ended := make(chan struct{})
+	if l.startPart(name, from, to, func(read diskPart, sound bool) {
+		part, found = read, sound
+		close(ended)
+	}) {
+		<-ended
+	}
+	return part, found
+}

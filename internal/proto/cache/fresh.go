@@ -69,9 +69,17 @@ func (w *watchdog) callFresh(ctx context.Context, method wire.Method[fsop.FreshR
 
 // isInLog reports whether a chunk's owner promptly says that only the log has it. It asks by reading none of its bytes.
 func (s *Service) isInLog(ctx context.Context, name chunk.Name) bool {
+	hash := hashName(name)
+	flushed := &s.flushed[hash%nameHash(len(s.flushed))]
+	if flushed.Load() == uint64(hash) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, pingAfter)
 	defer cancel()
 	_, _, err := fsop.ReadFresh.Call(ctx, s.peers, s.placements.router.Addr(name.Ino.Shard()), &fsop.FreshRequest{Name: name})
+	if wire.Is(err, wire.Stale) {
+		flushed.Store(uint64(hash))
+	}
 	return err == nil
 }
 

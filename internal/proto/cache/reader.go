@@ -22,7 +22,8 @@ const (
 	longestBackoff = time.Second
 	mostStretch    = 16
 	mostBadCopies  = 4
-	// Blocks are cut only if that saves one part in leastCut, since the node must then check them.
+	// Blocks are cut only if that saves one part in leastCut, since the node must then check them. A read of whole blocks
+	// names its bytes too, since a disk then serves a short one with least work.
 	leastCut = 8
 )
 
@@ -65,7 +66,7 @@ func (r *Reader) Borrow(ctx context.Context, name chunk.Name, offset, length int
 	read := reading{skip: offset % chunk.BlockSize, length: min(length, chunk.Size-offset), lent: lent}
 	blocks := (read.skip + read.length + chunk.BlockSize - 1) / chunk.BlockSize
 	read.request = readRequest{Name: name, First: uint16(offset / chunk.BlockSize), Count: uint16(blocks), MayRedirect: true, Keep: r.options.Keep}
-	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut {
+	if whole := blocks * chunk.BlockSize; read.length <= whole-whole/leastCut || read.length == whole {
 		read.request.Skip, read.request.Length = uint32(read.skip), uint32(read.length)
 	}
 	backoff := retry.Backoff{First: firstBackoff, Longest: longestBackoff, Random: r.options.Random}
