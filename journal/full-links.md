@@ -28,3 +28,11 @@ These were not timed apart.
 
 ## Not built
 A demanded read still waits behind the read-ahead on its connection. A connection of its own would add a handshake for each pair of a client and a node.
+
+## A connection that trickles
+At [the studio's peak](the-peak.md), nine reads of one client waited 12 s for one node. A read was never given up while its connection's bytes moved, and the other zones had its chunk all the time.
+
+After 1 s of that, a read now also asks those zones, for what they have cached already (`cache/hedge.go`). The first answer wins. A client cannot tell such a connection from a full link of its own, so hedges have a budget of 32 MiB, and then a sixteenth of what it reads.
+In virtual time, four reads of 1 MiB and four tiles behind a node of 200 KiB/s each take just over 1 s, where the last needs 20. It has not run on separate machines.
+
+A chunk that only the slow node has is still waited for. A second node of its zone would fetch it over the same link (reasoned).

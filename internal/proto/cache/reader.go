@@ -45,6 +45,7 @@ type Reader struct {
 	spreads    spreads
 	adoption   adoption
 	replicas   nearReplicas
+	hedges     hedgeBudget
 }
 
 // NewReader makes a Reader.
@@ -162,7 +163,13 @@ func (r *Reader) ask(ctx context.Context, addr string, read *reading) (reply *re
 	}
 	err := r.watchdog.read(ctx, addr, stretch, read.length, func(ctx context.Context, lane wire.Lane) (_ int, err error) {
 		var payload []byte
-		switch reply, payload, err = readMethod.In(lane).Borrow(ctx, r.options.Client, addr, request, read.lent); {
+		calling, stop := r.hedged(ctx, addr, lane, *read)
+		reply, payload, err = readMethod.In(lane).Borrow(calling, r.options.Client, addr, request, read.lent)
+		stop()
+		switch hedge, won := errors.AsType[*hedgedError](err); {
+		case won:
+			reply, data = &readReply{}, hedge.data
+			return 0, nil
 		case err != nil || reply.Redirect:
 			return 0, err
 		case reply.Missed && request.Referral != referable && request.Referral != referred:
