@@ -47,3 +47,9 @@ The aim was always 24. The mount's time goes on decrypting, clearing and copying
 
 A reader that goes through numbered files of 256 KiB or more, such as `shot.1001.exr`, is followed from file to file, forwards or backwards and in steps of up to ten.
 From the second file on, the nodes fetch ahead of it, by up to 24 files or 384 MiB.
+
+## Keeping the next frames in the client
+During a render night, a fresh frame of 12 MiB took 23 to 25 ms at the median, but up to 132. In three runs, 31, 0 and 3 of 96 frames missed their time at 24 a second. Fresh frames were not followed at all, so each slow call showed.
+
+A client beside the cluster now fetches up to six frames ahead itself, within a sixth of its cache (`fsclient/playback.go`). The first table's objection was to 400 ms of frames; this is only the near end of that. It begins at the fourth frame, and gains one for each three, so a reader that stops has wasted at most a third of what it read.
+It takes an ordinary lease on each such frame, and none on one that is being written with `--save-on-close`. A far client does not do this, since its leases would slow the farm.

@@ -43,6 +43,7 @@ type sequence struct {
 	last, step int64
 	run        int64 // frames opened in step
 	asked      int64 // the furthest frame that has been fetched ahead
+	buffered   int64 // the furthest that the client has fetched for itself
 	// newest is the frames' latest opening, and streamed says whether the one before was read in sequence. Tiles of a
 	// texture's numbered files are not.
 	newest     *File
@@ -104,7 +105,7 @@ func (s *sequence) advance(f *File, number int64, size uint64) (ahead []int64) {
 }
 
 // OpenedAs gives the name by which a file of some size has been opened for reading. If numbered files are being read one
-// after another, the nodes fetch those that come next. It does not wait, and takes no lease.
+// after another, the nodes fetch those that come next, and the client the first few of those. It does not wait.
 func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
 	f.client.scout.opened(dir, name, f.ino)
 	if size <= smallFile {
@@ -118,10 +119,10 @@ func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
 		return
 	}
 	c := f.client
+	fresh := false // It is not in the bucket yet, and its owner serves this reader.
 	if packed, _ := c.cachedInode(f.ino); packed != nil {
-		if chunks := packed.unpack().Chunks; len(chunks) > 0 && chunks[0].Fresh {
-			return // it is not in the bucket yet, and its owner serves this reader
-		}
+		chunks := packed.unpack().Chunks
+		fresh = len(chunks) > 0 && chunks[0].Fresh
 	}
 	number, _ := strconv.ParseInt(parts[2], 10, 64) // it has at most nine digits
 	c.sequences.mu.Lock()
@@ -129,12 +130,22 @@ func (f *File) OpenedAs(dir ident.Ino, name string, size uint64) {
 	ahead := s.advance(f, number, size)
 	interval, step := now.Sub(s.openedAt), s.step
 	s.openedAt = now
+	var buffered []int64
+	if c.distance.roundTrip() == 0 {
+		buffered = c.sequences.toBuffer(s, size, uint64(c.data.windows.limit), now)
+	}
 	c.sequences.mu.Unlock()
+	nameOf := func(frame int64) string { return fmt.Sprintf("%s%0*d%s", parts[1], len(parts[2]), frame, parts[3]) }
+	for _, next := range buffered {
+		bytes := size/2 + min(size, c.data.habits.likelyRest(true, size/2))
+		c.spawn(func() { c.bufferFrame(dir, nameOf(next), bytes, func() bool { return c.sequences.isToCome(s, next) }) })
+	}
+	if fresh {
+		return
+	}
 	for _, next := range ahead {
 		readIn := interval * time.Duration((next-number)/step)
-		c.spawn(func() {
-			c.loadFrame(dir, fmt.Sprintf("%s%0*d%s", parts[1], len(parts[2]), next, parts[3]), 2*size, readIn)
-		})
+		c.spawn(func() { c.loadFrame(dir, nameOf(next), 2*size, readIn) })
 	}
 }
 
