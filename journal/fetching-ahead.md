@@ -68,3 +68,4 @@ Only a record of an earlier start, or reading a library's list of what it needs,
 
 A folder that is being written to loses its listing with each new name, and the scout lists a folder once a minute at most. So each new frame there costs a far reader one round trip.
 A lease that was taken in vain makes the next writer of that key wait for one long round trip.
+A tester, a model, measured that: after a far mount had read two files, rewriting 150 others in sibling folders took 11 s at 70 ms, against 0.4 s beside a mount of 0.5.0. The cure would be to give up all of a sweep's unused leases once one is revoked. No message gives a lease up without a change, so it is not built.
