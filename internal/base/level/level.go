@@ -89,3 +89,6 @@ var Watching = Gate{6, "watching for changes"}
 
 // ChainedWrites have a condition that a node of 0.5.0 would ignore.
 var ChainedWrites = Gate{6, "chaining the pieces of a long write"}
+
+// CheckedBackups is the level of a backup whose snapshot is known to need only packs that its checkpoints list. 0.5.0 did not check.
+var CheckedBackups = Gate{6, "building on the last backup"}

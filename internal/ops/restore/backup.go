@@ -15,12 +15,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/server/cut"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
 // mostPins bounds the checkpoints of one shard that a backup tries.
@@ -28,6 +30,9 @@ const mostPins = 20
 
 // tidyTimeout bounds the deletion of a snapshot whose backup has failed.
 const tidyTimeout = 5 * time.Second
+
+// RuleNeededPacksAreListed is what lets a prune, and the next backup, go by a checkpoint's list of packs.
+var RuleNeededPacksAreListed = rule.Declare("a backup is made only if its checkpoints list every pack that its snapshot needs")
 
 // ErrUnrepaired means that a snapshot may have the names that a salvage has left wrong. A backup lacks what it takes to mend those.
 var ErrUnrepaired = errors.New("the snapshot may be from between a salvage and its repair, so no backup was made: " +
@@ -39,7 +44,7 @@ type BackupOptions struct {
 	Target  bucket.Bucket
 	// Snapshot names the one to copy. Without it, the backup takes one of its own, and deletes that at the end.
 	Snapshot string
-	// Verify also reads back the objects that the target has already, and replaces any that are damaged. It is off because a
+	// Verify reads all metadata, reads back the objects that the target has already, and replaces any that are damaged. It is off because a
 	// repeat then reads the whole backup. Turn it on now and then, and after any doubt of the target. See journal/clones-and-backups.md.
 	Verify bool
 
@@ -169,7 +174,13 @@ func (o BackupOptions) copySnapshot(ctx context.Context, t *turn) (*catalog, err
 	defer router.Close()
 
 	source := &Source{bucket: readOnly{o.Cluster.Bucket}, snapshot: snapshot.Number, shards: make([]config.Checkpoint, len(tree.Shards))}
-	b := backup{Options{Source: source, Target: unarchived{o.Target}, Random: o.Random, Log: o.Log, Progress: o.Progress}.newPlan(), router, o.Cluster.Client, t, o.Verify}
+	b := backup{
+		Plan:   Options{Source: source, Target: unarchived{o.Target}, Random: o.Random, Log: o.Log, Progress: o.Progress}.newPlan(),
+		router: router, client: o.Cluster.Client, turn: t, verify: o.Verify,
+	}
+	if !o.Verify {
+		b.last = t.vault.newest
+	}
 	shards, running := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	for id := range ident.Shard(len(source.shards)) {
@@ -200,6 +211,7 @@ type backup struct {
 	client *wire.Client
 	turn   *turn
 	verify bool
+	last   *catalog // the backup to build on, or nil
 }
 
 func (b backup) pin(ctx context.Context, id ident.Shard, flush bool) (*config.Checkpoint, error) {
@@ -227,17 +239,27 @@ func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoin
 		if err == nil || wire.Is(err, wire.BucketDenied) || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
 			return s.checkpoint, err
 		}
-		failure = err.Error()
+		failure, b.last = err.Error(), nil // Only the whole extraction refuses.
 	}
 }
 
 func (b backup) backUp(ctx context.Context, s *shard) error {
 	var counted Progress
-	err := s.withInventory(ctx, func(needs *inventory) error {
+	send := func(needs *inventory) error {
 		counted = s.count(needs)
 		_, err := s.copyObjects(ctx, needs, b.send)
 		return err
-	})
+	}
+	changes, err := b.inventoryOfChanges(ctx, s)
+	if err == nil {
+		err = send(changes)
+	} else { // Any real fault is met again.
+		s.plan.advance(func(p *Progress) { p.ReadWhole++ })
+		err = s.withInventory(ctx, func(needs *inventory) error {
+			s.noteUnlisted(needs)
+			return send(needs)
+		})
+	}
 	if flaws := s.plan.takeFlaws(s.id); err == nil && len(flaws) > 0 {
 		err = fmt.Errorf("the file system's bucket is damaged, so no backup was made. `shoal fsck` names the files:\n%v", flaws)
 	}
@@ -249,6 +271,15 @@ func (b backup) backUp(ctx context.Context, s *shard) error {
 		}
 	})
 	return err
+}
+
+// noteUnlisted finds the packs that the source is about to delete, though a file needs them.
+func (s *shard) noteUnlisted(needs *inventory) {
+	for pack := range needs.packs {
+		if !needs.listed[pack] && RuleNeededPacksAreListed.Kept() {
+			s.plan.addFlaw(Flaw{Key: tier.Key(s.id, pack), What: "is needed, but its shard counts it as unused"})
+		}
+	}
 }
 
 // takeFlaws returns those of a shard, and forgets them.

@@ -41,6 +41,8 @@ type vault struct {
 	ID      uint32        `json:"id"` // It tells one tree's vaults apart.
 
 	store *config.Store
+	// newest is the backup that claimVault has found, if any. What it has shown of its checkpoints stays true if it expires.
+	newest *catalog
 }
 
 // catalog describes one backup: for each shard, a checkpoint that has all of the snapshot.
@@ -146,16 +148,20 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 	if err := v.mark(ctx, barKey, []byte("This prefix holds backups.\n")); err != nil {
 		return nil, err
 	}
-	names, err := v.backups(ctx)
-	if err != nil || len(names) == 0 {
-		return v, err
-	}
 	// Two copies of one stopped bucket go on to store different objects under the same keys.
-	last, err := v.read(ctx, keptPrefix+names[len(names)-1])
-	if err == nil && !tree.Lineage().Includes(last.CacheID, last.Epoch) {
+	if v.newest, err = v.readNewest(ctx); v.newest != nil && !tree.Lineage().Includes(v.newest.CacheID, v.newest.Epoch) {
 		err = fmt.Errorf("the target holds backups of another copy of this file system, %s", cure)
 	}
 	return v, err
+}
+
+// readNewest returns nil if there is no backup.
+func (v *vault) readNewest(ctx context.Context) (*catalog, error) {
+	names, err := v.backups(ctx)
+	if err != nil || len(names) == 0 {
+		return nil, err
+	}
+	return v.read(ctx, keptPrefix+names[len(names)-1])
 }
 
 // names returns those of the catalogs under a prefix, oldest first.

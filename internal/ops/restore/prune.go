@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
@@ -20,6 +21,9 @@ import (
 
 // RulePruneSparesKept is what lets backups share objects.
 var RulePruneSparesKept = rule.Declare("pruning deletes no object that a kept backup lists")
+
+// RulePruneChecksOldLists is for the backups that have not shown their lists of packs to be whole.
+var RulePruneChecksOldLists = rule.Declare("pruning deletes no pack that a kept backup of an earlier level needs")
 
 // Prune deletes all but the newest backups, and the one that it is told to spare, which has just been made. It deletes only objects
 // that an expired backup lists and no kept one does, and finishes what an earlier call has left. It returns how many have expired.
@@ -52,10 +56,11 @@ func Prune(ctx context.Context, b bucket.Bucket, keep int, spare string) (int, e
 		})
 	}
 	expired = append(expired, ended...)
+	plan := Options{Source: &Source{}, Random: ident.NewRandom()}.newPlan()
 	shards, running := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	for id := range ident.Shard(len(kept[0].Shards)) {
-		shards.Go(func() error { return pruneShard(running, b, id, kept, expired) })
+		shards.Go(func() error { return plan.pruneShard(running, b, id, kept, expired) })
 	}
 	err = shards.Wait()
 	for i := 0; err == nil && i < len(expired); i++ {
@@ -106,7 +111,7 @@ func (v *vault) readAll(ctx context.Context, prefix string) ([]*catalog, error) 
 	return all, err
 }
 
-func pruneShard(ctx context.Context, b bucket.Bucket, id ident.Shard, kept, expired []*catalog) error {
+func (p *Plan) pruneShard(ctx context.Context, b bucket.Bucket, id ident.Shard, kept, expired []*catalog) error {
 	objects := tier.New(tier.Options{Bucket: b, Impatient: true, Random: ident.NewRandom(), MemoryBytes: blockCacheBytes})
 	isRun := map[chunk.Object]bool{} // It has those to delete.
 	for _, c := range expired {
@@ -123,10 +128,49 @@ func pruneShard(ctx context.Context, b bucket.Bucket, id ident.Shard, kept, expi
 			return fmt.Errorf("shard %d of backup %s cannot be read, so none of that shard's objects was deleted: %w", id, c.name(), err)
 		}
 	}
+	unchecked := slices.DeleteFunc(slices.Clone(kept), func(c *catalog) bool { return level.CheckedBackups.Open(c.Level) || int(id) >= len(c.Shards) })
+	if len(unchecked) > 0 && RulePruneChecksOldLists.Kept() {
+		if err := p.spareNeeded(ctx, objects, id, unchecked, isRun); err != nil {
+			return fmt.Errorf("shard %d of a kept backup cannot be read, so none of that shard's objects was deleted: %w", id, err)
+		}
+	}
 	for _, runs := range []bool{false, true} {
 		doomed := slices.DeleteFunc(slices.Collect(maps.Keys(isRun)), func(o chunk.Object) bool { return isRun[o] != runs })
 		if err := objects.Delete(ctx, id, doomed); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// spareNeeded takes out of doomed the packs that some backups need, though they do not list them.
+func (p *Plan) spareNeeded(ctx context.Context, objects *tier.Tier, id ident.Shard, backups []*catalog, doomed map[chunk.Object]bool) error {
+	if !slices.Contains(slices.Collect(maps.Values(doomed)), false) { // They are all runs.
+		return nil
+	}
+	sizes, err := objects.Sizes(ctx, id)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(sizes, func(o chunk.Object, _ int64) bool {
+		isRun, has := doomed[o]
+		return isRun || !has
+	})
+	ctx, inodes := tier.AsFallible(ctx, unreadableAfter), namespace.NewSelection()
+	if err := selectUsers(ctx, inodes, objects, id, sizes); err != nil { // A pack is damaged or archived.
+		inodes.AddAll()
+	}
+	for _, c := range backups {
+		store, err := objects.Open(ctx, id, 0, c.Shards[id].Manifest)
+		if err != nil {
+			return err
+		}
+		needs, err := p.extractSelected(ctx, store, c.Snapshot, inodes, true)
+		if store.Close(); err != nil {
+			return err
+		}
+		for pack := range needs {
+			delete(doomed, pack)
 		}
 	}
 	return nil

@@ -68,6 +68,8 @@ type Progress struct {
 	Bytes, Copied int64
 	// Sent is how many of those the target did not have before.
 	Sent int64
+	// ReadWhole counts the shards of which a backup has read all the metadata.
+	ReadWhole int
 }
 
 // Plan is a restore whose source and target have been examined.

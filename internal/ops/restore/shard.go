@@ -45,7 +45,10 @@ type inventory struct {
 	runs     []chunk.Object
 	// packs has those that the source holds, each with the chunks that files need.
 	packs map[chunk.Object][]namespace.Placement
-	sizes map[chunk.Object]int64
+	// sizes has those of the source's objects, and held those of the target's.
+	sizes, held map[chunk.Object]int64
+	// listed has all the packs of a backup's checkpoint, needed or not.
+	listed map[chunk.Object]bool
 }
 
 func (p *Plan) newShard(id ident.Shard) *shard {
@@ -73,13 +76,13 @@ func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (
 	if needs.snapshot = store.Snapshot(); s.plan.o.Source.Backup == "" { // a tree from a backup gets fresh runs
 		needs.runs = store.Runs()
 	}
-	weight := min(needs.snapshot.RunBytes(), metadataAtOnce)
-	if err := s.plan.metadata.Acquire(ctx, weight); err != nil {
+	release, err := s.plan.roomFor(ctx, needs.snapshot)
+	if err != nil {
 		return err
 	}
-	defer s.plan.metadata.Release(weight)
+	defer release()
 
-	if needs.packs, err = s.readState(ctx, needs.snapshot); errors.Is(err, errKeysLost) {
+	if err = s.readState(ctx, needs); errors.Is(err, errKeysLost) {
 		return nil // outdated keys may show, and name packs that are rightly gone
 	} else if err != nil {
 		return err
@@ -96,46 +99,45 @@ func (s *shard) withInventory(ctx context.Context, use func(*inventory) error) (
 	return use(needs)
 }
 
+// roomFor waits until some runs may be held in memory.
+func (p *Plan) roomFor(ctx context.Context, runs *tier.Snapshot) (release func(), _ error) {
+	weight := min(runs.RunBytes(), metadataAtOnce)
+	return func() { p.metadata.Release(weight) }, p.metadata.Acquire(ctx, weight)
+}
+
 var errKeysLost = errors.New("some metadata cannot be read")
 
-// readState returns what the new tree needs of each pack. If it fails with errKeysLost, it has noted the flaws.
-func (s *shard) readState(ctx context.Context, state *tier.Snapshot) (map[chunk.Object][]namespace.Placement, error) {
+// readState finds what the new tree needs of each pack. If it fails with errKeysLost, it has noted the flaws.
+func (s *shard) readState(ctx context.Context, needs *inventory) error {
 	auditor, rows := namespace.NewAuditor(s.id, new(audit.ShardReport), nil), sortedRows{}
 	take, snapshot := auditor.Take, s.plan.o.Source.snapshot
 	if snapshot != 0 {
 		take = func(key string, value []byte) { rows = append(rows, row{key, value}) }
 	}
-	damage, err := state.Walk(ctx, "", "", take)
+	damage, err := needs.snapshot.Walk(ctx, "", "", take)
 	for _, d := range damage {
 		if d.LosesKeys() {
 			s.plan.addFlaw(Flaw{Key: d.Key, What: describe(d.Cause), Metadata: true})
 			err = cmp.Or(err, errKeysLost)
 		}
 	}
-	if err != nil || snapshot == 0 {
-		return auditor.Bases, err
+	if needs.packs = auditor.Bases; err != nil || snapshot == 0 {
+		return err
 	}
-	return namespace.Extract(rows.walk, snapshot, func(key string, value []byte) {
+	if needs.listed, err = packsIn(rows); err != nil {
+		return err
+	}
+	needs.packs, err = namespace.Extract(rows.walk, snapshot, func(key string, value []byte) {
 		if s.fresh != nil {
 			s.fresh.Set(key, value)
 		}
 	})
+	return err
 }
 
-// sortedRows is a whole state in memory, so that many passes over it read its runs once.
-type sortedRows []row
-
-type row struct {
-	key   string
-	value []byte
-}
-
-func (rows sortedRows) walk(from, to string, fn func(key string, value []byte)) error {
-	i, _ := slices.BinarySearchFunc(rows, from, func(r row, key string) int { return cmp.Compare(r.key, key) })
-	for ; i < len(rows) && rows[i].key < to; i++ {
-		fn(rows[i].key, rows[i].value)
-	}
-	return nil
+func packsIn(state namespace.Map) (map[chunk.Object]bool, error) {
+	packs := map[chunk.Object]bool{}
+	return packs, namespace.View{Map: state}.EachPack(func(pack chunk.Object) { packs[pack] = true })
 }
 
 func describe(damage error) string {
@@ -195,10 +197,11 @@ func (s *shard) restore(ctx context.Context, epoch ident.Epoch, life ident.Cache
 type sender func(ctx context.Context, s *shard, needs *inventory, object chunk.Object, held int64) (sent bool, _ error)
 
 // copyObjects calls send for each object that the shard needs.
-func (s *shard) copyObjects(ctx context.Context, needs *inventory, send sender) (runsWhole bool, _ error) {
-	copied, err := s.to.Sizes(ctx, s.id)
-	if err != nil {
-		return false, err
+func (s *shard) copyObjects(ctx context.Context, needs *inventory, send sender) (runsWhole bool, err error) {
+	if needs.held == nil {
+		if needs.held, err = s.to.Sizes(ctx, s.id); err != nil {
+			return false, err
+		}
 	}
 	var runLost atomic.Bool
 	group, ctx := errgroup.WithContext(tier.AsFallible(ctx, unreadableAfter))
@@ -210,7 +213,7 @@ func (s *shard) copyObjects(ctx context.Context, needs *inventory, send sender) 
 		}
 		group.Go(func() error {
 			defer s.plan.copying.Release(weight)
-			sent, err := send(ctx, s, needs, object, copied[object])
+			sent, err := send(ctx, s, needs, object, needs.held[object])
 			if errors.Is(err, errKeysLost) {
 				runLost.Store(true)
 				return nil

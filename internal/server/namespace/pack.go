@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -11,6 +12,9 @@ import (
 
 // sparseTenths is the share of a pack that must be live for compaction to leave it alone.
 const sparseTenths = 9
+
+// RuleCountPackUses lets tests plant the fault from which a backup must save a pack.
+var RuleCountPackUses = rule.Declare("a pack keeps its row until its last chunk has left")
 
 // release notes that a location is no longer a chunk's base.
 func (t *Txn) release(base chunk.Location) error {
@@ -24,7 +28,11 @@ func (t *Txn) release(base chunk.Location) error {
 	if !found {
 		return wire.Errorf(wire.Corrupt, "a chunk is in pack %+v, which shard %d does not know", base.Pack, t.shard)
 	}
-	t.setPackUse(base.Pack, use, packUse{Stored: use.Stored, Live: use.Live - int64(base.Length), Written: use.Written})
+	live := use.Live - int64(base.Length)
+	if !RuleCountPackUses.Kept() {
+		live = 0
+	}
+	t.setPackUse(base.Pack, use, packUse{Stored: use.Stored, Live: live, Written: use.Written})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,12 +15,13 @@ type Snapshot struct {
 	store   *Store
 	changes overlays
 	*manifest
+	whole *manifest // It is set if the snapshot has only some of a store's runs.
 }
 
 // Snapshot needs the shard's lock, and takes constant time.
 func (s *Store) Snapshot() *Snapshot {
 	base := s.base.Load()
-	return &Snapshot{s, append(overlays{{entries: *s.active.entries.Copy()}}, base.frozen...), base.manifest}
+	return &Snapshot{s, append(overlays{{entries: *s.active.entries.Copy()}}, base.frozen...), base.manifest, nil}
 }
 
 // RunBytes returns the size of the snapshot's runs.
@@ -68,17 +70,7 @@ func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string
 	}
 	entries := s.changes.cursor(from)
 	for _, runs := range &s.Levels {
-		var blocks []block
-		entries.add(&levelCursor{runs: runs.within(from, to), from: from, read: func(r *run, _ index, i int) (_ block, err error) {
-			if i == indexBlock {
-				var found []RunDamage
-				blocks, found, err = s.inspect(ctx, r)
-				if damage, i = append(damage, found...), len(blocks)-1; err != nil {
-					return block{}, err
-				}
-			}
-			return blocks[i], nil
-		}})
+		entries.add(s.checkedCursor(ctx, runs.within(from, to), from, &damage))
 	}
 	err := entries.each(to, func(e entry) bool {
 		if len(e.value) > 0 {
@@ -87,6 +79,21 @@ func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string
 		return true
 	})
 	return damage, err
+}
+
+// checkedCursor reads whole runs, and adds their damage to a list.
+func (s *Snapshot) checkedCursor(ctx context.Context, runs level, from string, damage *[]RunDamage) cursor {
+	var blocks []block
+	return &levelCursor{runs: runs, from: from, read: func(r *run, _ index, i int) (_ block, err error) {
+		if i == indexBlock {
+			var found []RunDamage
+			blocks, found, err = s.inspect(ctx, r)
+			if *damage, i = append(*damage, found...), len(blocks)-1; err != nil {
+				return block{}, err
+			}
+		}
+		return blocks[i], nil
+	}}
 }
 
 // inspect returns a run's blocks, the index last. Those that are lost are empty. It stores the run again if it could mend all of it.
@@ -123,7 +130,7 @@ func (s *Snapshot) readWhole(ctx context.Context, r *run) (stored []byte, blocks
 
 // newest reports whether r is the run with which the last Write ended. No other run's seal is of any use.
 func (s *Snapshot) newest(r *run) bool {
-	for other := range s.runs {
+	for other := range cmp.Or(s.whole, s.manifest).runs {
 		if byAge(other.Object, r.Object) > 0 {
 			return false
 		}

@@ -1,0 +1,382 @@
+package restore_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/restore"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+var (
+	root      = fsop.User{}
+	firstSeed = flag.Uint64("seed", 0, "the first seed of the backups through faults")
+	seedCount = flag.Uint64("seeds", 2, "how many of those to run")
+)
+
+func (s *site) flush() { s.ok(s.Admin().Flush(s.ctx, nil)) }
+
+func (s *site) remove(name string) {
+	s.ok(s.worker.Remove(s.ctx, root, fsop.Remove{Dir: ident.Root, Name: name}))
+}
+
+func (s *site) snapshot(name string) string {
+	s.ok(s.Admin().CreateSnapshot(s.ctx, name, nil))
+	return name
+}
+
+func (s *site) dropSnapshot(name string) {
+	s.ok(s.Admin().DeleteSnapshots(s.ctx, must(s.Admin().FindSnapshots(s.ctx, name)), nil))
+}
+
+// churner changes a few files in every way that gives a pack a new user.
+type churner struct {
+	*site
+	random  *rand.Rand
+	dirs    []ident.Ino
+	unnamed []*fsclient.File
+}
+
+// change passes over refusals, since its names are drawn blindly.
+func (c *churner) change() {
+	pick := func() (ident.Ino, string) { return c.dirs[c.random.IntN(len(c.dirs))], fmt.Sprint(c.random.IntN(12)) }
+	write := func(f *fsclient.File, bytes int, at uint64) {
+		must(f.Write(c.ctx, root, frameBytes(fmt.Sprint(c.random.Uint32()))[:bytes], at))
+	}
+	dir, name := pick()
+	otherDir, otherName := pick()
+	ino := must(c.worker.Lookup(c.ctx, dir, name)).Ino
+	if ino == 0 {
+		op := fsop.Create{Dir: dir, Name: name, Mode: syscall.S_IFREG | 0o644}
+		if c.random.IntN(4) == 0 {
+			op.Name, op.Unnamed = "", true
+		}
+		f := c.worker.Open(must(c.worker.Create(c.ctx, root, op)).Ino)
+		if write(f, 20000, 0); op.Unnamed {
+			c.unnamed = append(c.unnamed, f)
+		} else {
+			f.Close()
+		}
+		return
+	}
+	f := c.worker.Open(ino)
+	defer f.Close()
+	switch c.random.IntN(9) {
+	case 0:
+		write(f, 20000, 0)
+	case 1:
+		write(f, 100, uint64(c.random.IntN(20000)))
+	case 2:
+		must(f.SetAttr(c.ctx, root, fsop.SetAttr{Size: new(uint64(c.random.IntN(20000)))}))
+	case 3, 4:
+		_, _ = c.worker.Clone(c.ctx, root, fsop.Clone{From: ino, Dir: dir, Name: otherName})
+	case 5:
+		_ = c.worker.Rename(c.ctx, root, fsop.Rename{Dir: dir, Name: name, NewDir: otherDir, NewName: otherName})
+	case 6:
+		if len(c.unnamed) > 0 {
+			_, _ = c.worker.Link(c.ctx, root, fsop.Link{Dir: otherDir, Name: otherName + "-late", Ino: c.unnamed[0].Ino()})
+			c.unnamed[0].Close()
+			c.unnamed = c.unnamed[1:]
+		}
+	default:
+		c.ok(c.worker.Remove(c.ctx, root, fsop.Remove{Dir: dir, Name: name}))
+	}
+}
+
+func (c *churner) churn(most int) {
+	for range c.random.IntN(most) {
+		if c.change(); c.random.IntN(6) == 0 {
+			c.flush()
+		}
+	}
+}
+
+// files returns the bytes of each file in the churner's folders.
+func (c *churner) files() map[string]string {
+	all, buffer := map[string]string{}, make([]byte, 1<<16)
+	for _, dir := range c.dirs {
+		for i := range 24 {
+			name := fmt.Sprint(i/2, []string{"", "-late"}[i%2])
+			if ino := must(c.worker.Lookup(c.ctx, dir, name)).Ino; ino != 0 {
+				f := c.worker.Open(ino)
+				all[fmt.Sprint(dir, "/", name)] = string(buffer[:must(f.Read(c.ctx, buffer, 0))])
+				f.Close()
+			}
+		}
+	}
+	return all
+}
+
+// miscount frees the pack that "a" and "b" share, though "a" still uses it. With sweep it deletes the pack at once, as the owner would later.
+func (s *site) miscount(sweep bool) {
+	s.flush()
+	pack := s.packOf(s.Bucket, "keep")
+	defer namespace.RuleCountPackUses.Omit()()
+	s.put("b", "again")
+	if s.flush(); sweep {
+		s.ok(s.Bucket.Delete(s.ctx, []string{pack}))
+	}
+}
+
+// spoil deletes one of a bucket's packs or runs, or cuts it short.
+func (c *churner) spoil(b bucket.Bucket, onlyPacks bool) {
+	all := c.objects(b)
+	maps.DeleteFunc(all, func(key, object string) bool {
+		return !isPack(object) && (onlyPacks || !strings.HasPrefix(key, config.ShardPrefix(0)))
+	})
+	if keys := slices.Sorted(maps.Keys(all)); len(keys) == 0 {
+		return
+	} else if key := keys[c.random.IntN(len(keys))]; c.random.IntN(2) == 0 {
+		c.ok(b.Delete(c.ctx, []string{key}))
+	} else {
+		c.alter(b, key, func(object []byte) []byte { return object[:len(object)/2] })
+	}
+}
+
+// killedAfter returns a way to a bucket that ends a context at one of its next writes.
+func (c *churner) killedAfter(b bucket.Bucket, mostWrites int) (context.Context, bucket.Bucket) {
+	ctx, kill := context.WithCancel(c.ctx)
+	return ctx, &fuse{Bucket: b, kill: kill, writes: c.random.IntN(mostWrites)}
+}
+
+// Each round changes the tree, harms the vault or kills a command, makes a backup, prunes all others, and restores. The last one harms the
+// source, and its backup may then be refused, but only if one that reads everything is too.
+func TestBackupsThatBuildOnEachOtherStayWholeThroughFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			aloneAtSite(t, simcluster.Options{Seed: seed, Shards: 2, RunBytes: 2 << 10, FlushAfter: 5 * time.Second}, func(s *site) {
+				backUpThroughFaults(&churner{site: s, random: ident.SeededRandom(seed), dirs: []ident.Ino{ident.Root}}, seed%2 == 0)
+			})
+		})
+	}
+}
+
+func backUpThroughFaults(c *churner, miscounts bool) {
+	const rounds = 7
+	for i := range 2 {
+		c.dirs = append(c.dirs, must(c.worker.Create(c.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint("dir", i), Mode: syscall.S_IFDIR | 0o755})).Ino)
+	}
+	vault, builtOn := c.NewBucket(), 0
+	var saved map[string]string
+	for round := range rounds {
+		if round == rounds-1 && miscounts {
+			c.miscount(c.random.IntN(2) == 0)
+		}
+		c.churn(30)
+		hourly := c.snapshot(fmt.Sprint("hourly", round))
+		if c.churn(15); round == rounds-2 && miscounts { // No snapshot that is left at the miscount sees "b".
+			c.flush()
+			c.sharePack()
+		}
+		files, nightly := c.files(), c.snapshot(fmt.Sprint("nightly", round))
+		c.churn(15)
+		switch fault := c.random.IntN(4); {
+		case round == rounds-1 && miscounts:
+		case round == rounds-1:
+			c.spoil(c.Bucket, true)
+		case fault == 0:
+			c.spoil(vault, false)
+		case fault == 1:
+			ctx, dying := c.killedAfter(vault, 12)
+			_, _, _ = c.backUpRunning(ctx, restore.BackupOptions{Target: dying, Snapshot: hourly})
+		}
+		name, progress, err := c.backUpRunning(c.ctx, restore.BackupOptions{Target: vault, Snapshot: nightly})
+		if round == rounds-1 {
+			c.Log("the last backup gives ", err)
+			_, _, ofAll := c.backUpRunning(c.ctx, restore.BackupOptions{Target: c.copyOf(vault), Snapshot: nightly, Verify: true})
+			if (err == nil) != (ofAll == nil) {
+				c.Errorf("the backup gives %v, and one that reads everything gives %v", err, ofAll)
+			} else if err != nil {
+				break
+			}
+		}
+		c.ok(err)
+		if saved, builtOn = files, builtOn+progress.Shards-progress.ReadWhole; c.random.IntN(3) == 0 {
+			ctx, dying := c.killedAfter(vault, 3)
+			_, _ = restore.Prune(ctx, dying, 1, name)
+		} else {
+			must(restore.Prune(c.ctx, vault, 1, name))
+		}
+		must(c.tryRestore(vault, name))
+		if c.dropSnapshot(nightly); c.random.IntN(3) > 0 {
+			c.dropSnapshot(hourly)
+		}
+		if round%3 == 1 { // Removed files are purged, and packs compacted.
+			time.Sleep(fsop.KeepOpenFor + 30*time.Second)
+		}
+	}
+	if c.Logf("%d shards were built on the last backup", builtOn); builtOn == 0 {
+		c.Error("that tests nothing")
+	}
+	c.newTarget()
+	if c.switchTo(vault); !maps.Equal(c.files(), saved) {
+		c.Error("the restored files are not those of the last backup")
+	}
+}
+
+// A trap prepares a last backup. That may be refused, but after it and a prune the newest backup must be whole.
+type trap struct {
+	level level.Level
+	lay   func(s *site, vault bucket.Bucket)
+	// under is a rule that is always left out.
+	under *rule.Rule
+}
+
+// sharePack gives "a" and "b" one pack.
+func (s *site) sharePack() {
+	s.put("a", "keep")
+	s.put("b", "other")
+	s.flush()
+}
+
+func miscountAfterABackup(sweep bool) func(*site, bucket.Bucket) {
+	return func(s *site, vault bucket.Bucket) {
+		s.sharePack()
+		s.mustBackUp(restore.BackupOptions{Target: vault})
+		s.miscount(sweep)
+		s.put("c", "more")
+	}
+}
+
+var traps = map[*rule.Rule][]trap{
+	restore.RuleAskUnsettledPacks: {
+		{lay: miscountAfterABackup(true)}, // The vault has the last copy.
+		{lay: miscountAfterABackup(false)},
+		{lay: func(s *site, vault bucket.Bucket) {
+			s.put("old", "lost")
+			s.mustBackUp(restore.BackupOptions{Target: vault})
+			s.ok(vault.Delete(s.ctx, []string{s.packOf(vault, "lost")}))
+		}},
+	},
+	restore.RuleNeededPacksAreListed: {{lay: miscountAfterABackup(false)}},
+	restore.RulePruneChecksOldLists:  {{lay: miscountAfterABackup(false), level: level.Previous, under: restore.RuleNeededPacksAreListed}},
+	namespace.RuleSelectAfterMark: {{lay: func(s *site, vault bucket.Bucket) {
+		first := s.snapshot("first")
+		s.sharePack()
+		s.miscount(true)
+		s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
+	}}},
+	namespace.RuleSelectPieces: {{lay: func(s *site, vault bucket.Bucket) {
+		for i := range 8 {
+			s.put(fmt.Sprint(i), fmt.Sprint("piece", i))
+		}
+		s.flush()
+		must(s.worker.Clone(s.ctx, root, fsop.Clone{From: must(s.worker.Lookup(s.ctx, ident.Root, "0")).Ino, Dir: ident.Root, Name: "clone"}))
+		s.mustBackUp(restore.BackupOptions{Target: vault})
+		for i := range 8 {
+			s.remove(fmt.Sprint(i))
+		}
+		for s.packOf(s.Bucket, "piece0") == s.packOf(vault, "piece0") && s.ctx.Err() == nil { // until it has been compacted
+			time.Sleep(time.Minute)
+		}
+	}}},
+}
+
+func (p trap) spring(t *testing.T) (restoring error) {
+	if p.under != nil {
+		defer p.under.Omit()()
+	}
+	aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: p.level, FlushAfter: 5 * time.Second}, func(s *site) {
+		vault := s.NewBucket()
+		p.lay(s, vault)
+		if name, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault}); err == nil {
+			must(restore.Prune(s.ctx, vault, 1, name))
+		} else if !strings.Contains(err.Error(), "is damaged, so no backup was made") {
+			s.Error(err)
+		}
+		_, restoring = s.tryRestore(vault, "")
+	})
+	return restoring
+}
+
+func TestTheLastCopyOfAPackNeedsEachRule(t *testing.T) {
+	for r, traps := range traps {
+		for i, trap := range traps {
+			t.Run(fmt.Sprint(r.Name(), " ", i), func(t *testing.T) {
+				if err := trap.spring(t); err != nil {
+					t.Error(err)
+				}
+				defer r.Omit()()
+				if _, damaged := errors.AsType[restore.DamagedError](trap.spring(t)); !damaged {
+					t.Error("nothing went wrong without the rule")
+				}
+			})
+		}
+	}
+}
+
+// tally counts the bytes that are read.
+type tally struct {
+	bucket.Bucket
+	read *atomic.Int64
+}
+
+func (b tally) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
+	data, etag, err := b.Bucket.Get(ctx, key, part)
+	b.read.Add(int64(len(data)))
+	return data, etag, err
+}
+
+func TestAnUnchangedBackupReadsLittleThoughAnOldSnapshotKeepsPacks(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 8 << 10}, func(s *site) {
+		s.put("old", "outdated")
+		s.snapshot("old")
+		s.flush()
+		s.put("old", "current")
+		for i := range 3000 {
+			must(s.worker.Create(s.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFREG | 0o644}))
+		}
+		vault, operator := s.NewBucket(), s.Admin()
+		var read [2]atomic.Int64
+		for i := range read {
+			operator.Bucket = tally{s.Bucket, &read[i]}
+			must(restore.Backup(s.ctx, restore.BackupOptions{Cluster: operator, Target: tally{vault, &read[i]}, Random: ident.SeededRandom(1)}))
+		}
+		if first, second := read[0].Load(), read[1].Load(); second > first/5 {
+			s.Errorf("the first backup has read %d bytes, and the second %d", first, second)
+		}
+		must(s.tryRestore(vault, ""))
+	})
+}
+
+func TestARepeatStillNoticesDamageInWhatIsNew(t *testing.T) {
+	for name, harm := range map[string]func(*site, string){
+		"flipped": func(s *site, pack string) {
+			s.alter(s.Bucket, pack, func(pack []byte) []byte { return flipAt(bytes.Index(pack, []byte("<new>")))(pack) })
+		},
+		"missing": func(s *site, pack string) { s.ok(s.Bucket.Delete(s.ctx, []string{pack})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
+				vault := s.NewBucket()
+				s.put("old", "old")
+				s.mustBackUp(restore.BackupOptions{Target: vault})
+				s.put("new", "new")
+				s.flush()
+				harm(s, s.packOf(s.Bucket, "new"))
+				if _, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault}); err == nil || len(must(restore.Backups(s.ctx, vault))) != 1 {
+					s.Errorf("the backup gives %v", err)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package restore
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/server/tier"
+)
+
+const (
+	// mostScans is how many ranges of keys are read block by block, and at once. More are read in whole runs.
+	mostScans = 32
+	// indexesAtOnce bounds the packs of one shard whose indexes are being read.
+	indexesAtOnce = 16
+)
+
+// selectUsers adds the inodes that may use some packs. A chunk's checksum covers its inode's number, so a pack is of use only to
+// the inodes that its own index names, and through their pieces.
+func selectUsers(ctx context.Context, inodes *namespace.Selection, objects *tier.Tier, id ident.Shard, sizes map[chunk.Object]int64) error {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(indexesAtOnce)
+	for pack, size := range sizes {
+		group.Go(func() error {
+			entries, err := objects.ReadPackIndex(ctx, id, pack, size)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, e := range entries {
+				inodes.Add(e.Name.Ino)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// extractSelected returns what a snapshot needs of each pack for some inodes. The caller has set bulky if they have many rows.
+func (p *Plan) extractSelected(ctx context.Context, store *tier.Store, snapshot ident.Epoch, inodes *namespace.Selection, bulky bool) (map[chunk.Object][]namespace.Placement, error) {
+	ranges := inodes.Rows()
+	read := scanRanges
+	if bulky || len(ranges) > mostScans {
+		release, err := p.roomFor(ctx, covering(store, ranges))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		read = walkRanges
+	}
+	rows, err := read(ctx, store, ranges)
+	if err == nil {
+		ranges, err = inodes.Pieces(rows.walk)
+	}
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := walkRanges(ctx, store, ranges)
+	if err != nil {
+		return nil, err
+	}
+	rows = append(rows, pieces...)
+	slices.SortFunc(rows, func(a, b row) int { return strings.Compare(a.key, b.key) })
+	return namespace.ExtractSelected(rows.walk, store.Waiting(ctx), snapshot)
+}
+
+// covering returns the runs that may have a key in some ranges, which are in order.
+func covering(store *tier.Store, ranges []namespace.KeyRange) *tier.Snapshot {
+	return store.Snapshot().Covering(func(first, last string) bool {
+		i := sort.Search(len(ranges), func(i int) bool { return ranges[i].To > first })
+		return i < len(ranges) && ranges[i].From <= last
+	})
+}
+
+func walkRanges(ctx context.Context, store *tier.Store, ranges []namespace.KeyRange) (rows sortedRows, _ error) {
+	damage, err := covering(store, ranges).Walk(ctx, "", "", func(key string, value []byte) {
+		for len(ranges) > 0 && ranges[0].To <= key {
+			ranges = ranges[1:]
+		}
+		if len(ranges) > 0 && ranges[0].From <= key {
+			rows = append(rows, row{key, value})
+		}
+	})
+	if err == nil && slices.ContainsFunc(damage, tier.RunDamage.LosesKeys) {
+		err = errKeysLost
+	}
+	return rows, err
+}
+
+func scanRanges(ctx context.Context, store *tier.Store, ranges []namespace.KeyRange) (sortedRows, error) {
+	found := make([]sortedRows, len(ranges))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, r := range ranges {
+		group.Go(func() error {
+			return store.Waiting(ctx).Scan(r.From, r.To, func(key string, value []byte) bool {
+				found[i] = append(found[i], row{key, value})
+				return true
+			})
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(found...), err
+}
