@@ -46,7 +46,9 @@ A machine that comes back under a drained name waits, until --undo. The autoscal
 				})
 			}
 			return target.administer(cmd, "Safe to terminate: "+list, func(ctx context.Context, cluster *admin.Cluster, show func(string)) error {
+				logStage := stageLogger(cmd.ErrOrStderr())
 				return cluster.Drain(ctx, func(now admin.DrainProgress) {
+					logStage(now.Stage)
 					show(because(fmt.Sprintf("draining %d shards and %d journal segments", now.Shards, now.Segments), cmp.Or(now.Waiting, now.Stage)))
 				}, names...)
 			})
@@ -54,6 +56,17 @@ A machine that comes back under a drained name waits, until --undo. The autoscal
 	}
 	cmd.Flags().BoolVar(&undo, "undo", false, "reverse a drain, or let drained names join again")
 	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+// stageLogger prints a line as each stage begins, unless a terminal shows the progress. A stage's figures follow its first comma.
+func stageLogger(out io.Writer) func(stage string) {
+	var last string
+	return func(stage string) {
+		if name, _, _ := strings.Cut(stage, ","); name != last && name != "" && !isTerminal(out) {
+			last = name
+			fmt.Fprintf(out, "The drain is %s.\n", stage)
+		}
+	}
 }
 
 func lostCommand() *cobra.Command {

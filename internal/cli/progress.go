@@ -73,9 +73,14 @@ func spin(terminal int, step *atomic.Pointer[string]) (stop func()) {
 	}
 }
 
+func isTerminal(out io.Writer) bool {
+	file, is := out.(*os.File)
+	return is && term.IsTerminal(int(file.Fd()))
+}
+
 // clearLine returns what takes the progress off a terminal, so that a line can be printed there.
 func clearLine(out io.Writer) string {
-	if file, is := out.(*os.File); is && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(out) {
 		return "\r\x1b[K"
 	}
 	return ""

@@ -96,7 +96,7 @@ func printUpgrade(out io.Writer, u *admin.Upgrade) {
 	fmt.Fprintln(out, ".")
 	var releases []string
 	for _, r := range u.Releases {
-		counts := []string{english.Plural(r.Nodes, "node", ""), english.Plural(r.Mounts, "mount", "")}
+		counts := []string{english.Plural(r.Nodes, "node", ""), english.Plural(r.Mounts, "client", "")}
 		counts = slices.DeleteFunc(counts, func(count string) bool { return strings.HasPrefix(count, "0 ") })
 		releases = append(releases, r.Release+" on "+strings.Join(counts, " and "))
 	}
