@@ -6,6 +6,7 @@ A tester, a model, could not learn the size of a shot or of an artist's files. `
 ## Why the export does not use this walk
 
 The plan was one walker for all three. But the export pairs two trees, and holds each folder whole, since it must know all of a listing before it deletes. That would have cost `du` memory for each entry of a large folder. So they share only the listing of a large folder in parts, the turns that go deep before they go wide, the choice of a share, and the patterns.
+We looked again later. What the two do not share of the descent is about ten lines, and the rest of the export's walk is pairing, so one walker would be more code.
 Listing in parts took a cold dry run over one folder of 500,000 files from 13.5 to 10.1 s, in one run. The export does not use the window below: its own reads would slow the probes, and we have not measured that.
 
 | Problem | What the walk does | What lost, unbuilt |
@@ -54,3 +55,13 @@ The goals were 20,000 cold and 100,000 warm. One huge folder in a snapshot misse
 The first tree is ten clones of an imported one, with 3% hard links, sparse files, four owners, and names with newlines, escapes and bytes that are not UTF-8. GNU's `find` read its snapshot through a mount.
 The first version's `find --json` and `du` each ran while the cluster grew from three nodes to six, lost a node and shrank again. Every entry's path, type, size, blocks, owners, mode, links and time agreed, as did the totals of all 52,611 folders. GNU's `du` gave the same total for one clone.
 With the window, both gave the same output through the same faults. Four shares together gave each path once, and DuckDB read the same paths, sizes and owners from the inventory.
+
+A later run had a new tree of that kind, with 1,020,131 entries, 57,550 names of linked files and 10,000 sparse files. `find --json` ran four times and `du` six, back to back, while the cluster grew to six nodes, lost one, and shrank. All outputs of each were the same.
+Every entry agreed with GNU's `find`, and so did the totals of all 40,641 folders. GNU's `du -sb` gave our total plus the lengths of the symbolic links, which we leave out. Its count of blocks is 0.3% above our STORED, since it also rounds each file up to 512 bytes.
+
+| That snapshot, on four cores at a load of 90 | Warm, entries a second | Cold, one run | Most memory |
+| --- | --- | --- | --- |
+| `du`, three runs | 124,000 to 179,000 | 113,000 | 64 MB |
+| `find`, three runs | 99,000 to 146,000 | 98,000 | 60 MB |
+| `find --json`, one run | 91,000 | | 63 MB |
+| `du` and `find` of a tenth of it, one run each | 146,000 and 128,000 | | 52 MB |
