@@ -153,6 +153,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Moving folders without making a loop](folder-moves.md). How are two crossed renames kept apart without a global lock?
 - [Creates through FUSE](creates-through-fuse.md). Why did a mount create files at a tenth of the Go client's rate?
 - [Transactions under a folder's lock](spread-files.md). What did a folder of mixed sizes wait for, and why are no inodes made ahead?
+- [What a create holds its folder's lock for](under-the-folders-lock.md). What limits a crowded folder, and why does its commit stay under the lock?
 - [Fewer commits for a small file](small-files.md). Which of the commits of `tar x` were needless?
 - [Whole calls](whole-calls.md). How does a call stay atomic when FUSE splits it into requests?
 - [Changes at an old end of a file](old-ends.md). What if the kernel appends or truncates by a size that is out of date?

@@ -28,7 +28,7 @@ A file that is dirty again after its flush, such as a running job's log, is kept
 A deposed runner can still make changes, since it is an ordinary client. So each run builds under a name of its own, and the one rename that others see is logged first. That rename names its inode, or a runner that woke from a pause could remove a new tree at the old path.
 
 That was not enough for the hidden name itself. A tester, a model, cloned files during resizes, and one clone that succeeded left a whole copy under such a name, where it counted towards the quota.
-The old runner's last request had followed the shard to its new owner, and took effect after the new run had tidied up. Now each of a runner's changes names its owner's epoch, and any other owner of the job's shard refuses it (`RuleFenceRunner`).
+It showed once, and was not repeated. By reading, the old runner's last request had followed the shard to its new owner, and taken effect after the new run had tidied up. Now each of a runner's changes names its owner's epoch, and any other owner of the job's shard refuses it (`RuleFenceRunner`).
 The target's folder is on that shard, so a run sees every name that an earlier one will ever make there. A node of 0.5.0 ignores the epoch, so the race stays until the upgrade is over.
 
 The runner has the node's credential. Each change names its principal for the audit log, and the walk checks each inode against a vendor's project.

@@ -79,7 +79,7 @@ The first three rows have 500 files, and the next two Go's `net`. The burst is 4
 | `mixed-folder`, tasks/s | 414, 192, 223 | 130, 90, 117 | 291, 125, 211 |
 | The burst, MB/s | | 218, 193, 224 | 63, 184, 237 |
 
-The burst of 63 MB/s is not explained. It ran straight after the mixed load, on the same cluster. In two zoned rounds, a `mkdir` took 7.7 and 8.8 ms, and a bare create 5.4 and 5.6.
+The burst of 63 MB/s is not explained, and [did not come back](under-the-folders-lock.md#two-leads). It ran straight after the mixed load, on the same cluster. In two zoned rounds, a `mkdir` took 7.7 and 8.8 ms, and a bare create 5.4 and 5.6.
 
 ## What is left
 
