@@ -69,7 +69,7 @@ func (c *Cluster) drain(ctx context.Context, progress func(DrainProgress), reque
 
 // shrinkStage describes the stage of a config.Shrink, or returns "".
 func (s *sight) shrinkStage() string {
-	var toCopy, pushing, late, lending int
+	var toCopy, pushing, late int
 	for _, report := range s.view().Alive {
 		n := s.NodeByBoot(report.Boot)
 		switch {
@@ -80,8 +80,6 @@ func (s *sight) shrinkStage() string {
 			}
 		case !report.CachePushed:
 			pushing++
-		case report.Shrink.Lending:
-			lending++
 		}
 	}
 	switch s.Shrink.Stage {
@@ -90,7 +88,7 @@ func (s *sight) shrinkStage() string {
 	case config.Moving:
 		return fmt.Sprintf("moving shards in waves, with %d of the nodes that stay too busy for more", late)
 	case config.Lending:
-		return fmt.Sprintf("lending, with the caches of %d leaving nodes still in use", lending)
+		return "letting the leaving nodes go, a few at a time"
 	default:
 		return ""
 	}

@@ -170,6 +170,5 @@ func (s *Service) handlePeek(ctx context.Context, _ creds.Identity, request *pee
 	if !found {
 		return reply, nil, nil
 	}
-	s.lent.Add(1)
 	return reply, blocks.Blocks(first, count).Parts(), nil
 }

@@ -26,7 +26,7 @@ const (
 	Preparing
 	// Moving hands the shards off in waves.
 	Moving
-	// Lending keeps each leaver until the others no longer ask for what it has cached.
+	// Lending lets the leavers go a few at a time. The rest still lend what they have cached.
 	Lending
 )
 

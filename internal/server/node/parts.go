@@ -56,14 +56,12 @@ type parts struct {
 	jobs       jobReports
 
 	// Only Report uses these.
-	loads     map[config.SegmentID]meter
-	served    meter // from the cache
-	worked    meter
-	traffic   trafficMeter
-	measured  clock.Instant
-	greeting  burstDetector
-	lending   lendingMeter
-	shrinking bool // as Configure has last found
+	loads    map[config.SegmentID]meter
+	served   meter // from the cache
+	worked   meter
+	traffic  trafficMeter
+	measured clock.Instant
+	greeting burstDetector
 }
 
 // meter turns a count into a moving average of its rate.
@@ -93,7 +91,6 @@ func (p *parts) Configure(c *config.Config) {
 	p.journal.Configure(c)
 	p.router.Update(route.FromConfig(c))
 	p.host.Configure(c)
-	p.shrinking = c.Shrink.Stage != config.NoShrink
 	lineage := c.Lineage()
 	p.server.SetLife(c.CacheID, func(life ident.CacheID) bool { return lineage.Includes(life, 0) })
 }
@@ -163,7 +160,8 @@ func (p *parts) Report() planner.Report {
 		})
 	}
 	report.Traffic = p.traffic.after(now.Sub(p.measured), p.server.Flow(), p.peers.Flow(), requests, journal.Volume)
-	report.Shrink = p.reportShrink(now.Sub(p.measured))
+	former, toCopy := p.host.Homecoming()
+	report.Shrink = planner.ShrinkReport{Former: former, ShardsToCopy: uint32(toCopy), Congested: p.journal.Congested()}
 	p.loads, p.measured, report.Load = loads, now, uint32(load)
 	report.Work = uint32(p.worked.perSecond)
 	return report

@@ -86,8 +86,6 @@ type ShrinkReport struct {
 	ShardsToCopy uint32
 	// Congested is set while the node's commits are late.
 	Congested bool
-	// Lending is set while clients or other nodes still read much from its caches.
-	Lending bool
 }
 
 // Traffic is how many bytes a node has lately moved in each second.

@@ -1432,8 +1432,8 @@ func (z *ShardStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShrinkReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
 	for za0001 := range z.Former {
 		o, err = z.Former[za0001].MarshalMsg(o)
@@ -1444,7 +1444,6 @@ func (z *ShrinkReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.ShardsToCopy)
 	o = msgp.AppendBool(o, z.Congested)
-	o = msgp.AppendBool(o, z.Lending)
 	return
 }
 
@@ -1498,14 +1497,6 @@ func (z *ShrinkReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Lending, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lending")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1524,7 +1515,7 @@ func (z *ShrinkReport) Msgsize() (s int) {
 	for za0001 := range z.Former {
 		s += z.Former[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

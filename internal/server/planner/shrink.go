@@ -16,8 +16,6 @@ const (
 	// LongestPreparation and longestShrink bound the first stage, and all of them.
 	LongestPreparation = 45 * time.Second
 	longestShrink      = 4 * time.Minute
-	// The last stage ends after longestLending, once the readers have had readersTurnWithin to leave the leavers' caches.
-	longestLending, readersTurnWithin = 20 * time.Second, 50 * time.Second
 
 	// waveEvery spaces out the waves of handoffs. A node whose commits are late sits them out for up to longestWavePause.
 	waveEvery        = 2 * time.Second
@@ -162,7 +160,7 @@ func (p *plan) shareOut(shards []ident.Shard, receivers []*node) map[*node][]ide
 
 // holdBackExits returns those of the spent nodes that may go now.
 func (p *plan) holdBackExits(spent []*node) []*node {
-	exits, mayLend := 0, p.age(p.Shrink.Since) < longestLending || p.age(p.Shrink.Began) < readersTurnWithin
+	exits := 0
 	if p.Shrink.Stage == config.Lending && p.age(p.Shrink.Step) >= exitsEvery {
 		exits = max(leastExits, len(those(p.everyNode(), p.unhurried))/5)
 	}
@@ -170,7 +168,7 @@ func (p *plan) holdBackExits(spent []*node) []*node {
 		if !p.unhurried(n) {
 			return false
 		}
-		if exits == 0 || n.alive() && n.report.Shrink.Lending && mayLend {
+		if exits == 0 {
 			return true
 		}
 		exits, p.Shrink.Step = exits-1, p.Epoch

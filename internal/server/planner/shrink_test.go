@@ -68,16 +68,14 @@ func TestABusyClusterShrinksInStagesAndItsShardsGoHome(t *testing.T) {
 	n.run(10 * time.Second)
 	n.expect(config.Preparing, 48, 12)
 
-	n.say = func(_ int, r *planner.Report) { r.Shrink.Lending = true }
+	n.say = func(int, *planner.Report) {}
 	n.run(time.Second)
 	n.expect(config.Moving, 48+3*8, 12)
 	n.run(2 * time.Second)
 	n.expect(config.Moving, 48+6*8, 12)
-	n.run(20 * time.Second)
-	n.expect(config.Lending, 192, 12)
-
-	n.say = func(int, *planner.Report) {}
-	n.run(time.Second)
+	for waited := time.Duration(0); waited < 20*time.Second && len(n.c.Nodes) == 12; waited += time.Second / 2 {
+		n.run(time.Second / 2)
+	}
 	n.expect(config.Lending, 192, 9)
 	n.settle(5 * time.Second)
 	n.expect(config.NoShrink, 192, 3)
@@ -100,7 +98,7 @@ func TestWavesWaitForANodeWhoseCommitsAreLate(t *testing.T) {
 func TestNoNodeCanHoldAShrinkUpForGood(t *testing.T) {
 	n := newNight(t)
 	n.say = func(_ int, r *planner.Report) {
-		r.Shrink = planner.ShrinkReport{ShardsToCopy: 1, Congested: true, Lending: true}
+		r.Shrink = planner.ShrinkReport{ShardsToCopy: 1, Congested: true}
 	}
 	n.settle(3 * time.Minute)
 }
