@@ -86,3 +86,22 @@ On the same five cores, `cp` of 256 MiB gave 159 to 170 MiB/s with `--save-on-cl
 ## What stands in the way
 A lone write wakes eight sleeping threads in a row, at 25 to 75 µs each in a virtual machine, and its three syncs share one disk, where they take twice as long as one. With journals in memory it still takes 713 µs.
 The nodes' profile is flat: syncs take 21%, sending 15%, the scheduler 12%, receiving 8% and building the record 6%. Only spinning removes the wake-ups, and in a prototype that took 2.7 times the CPU.
+
+## More trials on small writes
+Clusters of six nodes took 15 or more turns on a quiet machine of 32 cores, and five with 32 writers. Each trial shows the most that its idea could gain, without the care that it would need. None was kept.
+A lone write makes 82 system calls in all: 20 reads, 16 futexes, 15 polls, 10 writes, 7 `statx`, and 3 each of `pwritev` and `fdatasync`. It switches threads 30 to 40 times.
+
+| 4 KiB writes: median µs; CPU of the nodes and the mount | Lone, flat | 32 writers | Lone, zoned |
+| --- | --- | --- | --- |
+| Unchanged | 1,053; 1,549, 433 | 2,353; 718, 301 | 2,558 |
+| The owner sends no reply after reports | 1,053; 1,524, 395 | 2,349; 690, 252 | 2,466 |
+| The mount delays TCP's acknowledgments of reports | 1,087; 1,580, 442 | 2,399; 738, 293 | 2,492 |
+| The owner's own volume is written first | 1,050; 1,601, 456 | | 2,524 |
+| No check of the file's name | 1,037; 1,518, 434 | | |
+| The mount hushes the runtime's monitor too | 1,046; 1,579, 444 | | |
+| No reply, no acknowledgments and no check | 1,025; 1,479, 382 | 2,162; 681, 259 | |
+
+Leaving out the reply saves 3 to 8% of the CPU. But a client whose reports are lost needs it, so it could only be delayed, and the timer for that would wake a thread just as the message does.
+
+**Why `fstat` still waits under `--save-on-close`** (G9). The writer could choose the times of its numbered writes, from the owner's time at the grant. But another worker's `chmod`, link or unlink recalls no write lease, and each write surrenders the lease on the attributes.
+So the mount could not know the mode or the count of links either. A fix needs both: times that a run carries, and a lease on the other attributes that a client's own writes leave standing.

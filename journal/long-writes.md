@@ -24,3 +24,37 @@ A longer call gained nothing, since the kernel sends a direct write one request 
   A successor of release 0.5.0 does not know those receipts, and writes the later pieces again.
 - **`copy_file_range`** reads up to eight pieces, writes them as a chain, and answers with their count.
 - **`cp`** writes by an empty file's `st_blksize`, which is now 8 MiB. Python buffers a new file by that size too.
+
+## Where a large write's time goes
+Each process noted the time at each step, with three nodes on four cores of a busy machine and journals in memory. One write of 1 MiB took 4.7 to 5.2 ms.
+
+| Step | µs |
+| --- | --- |
+| The kernel copies it to the mount | 450 |
+| The mount's checksum and ticket | 250 |
+| To the owner: each end works for 850, and they overlap | 1,250 |
+| The owner's checksum and record, on cold caches | 300 |
+| To the replicas | 1,300 to 1,900 |
+| Checksums and stamps | 350 |
+| Into the page cache | 600 |
+| Back | 250 |
+
+We had guessed that the disk was the limit. On a quiet machine of 32 cores it is not: the write took 6.6 ms with the disk, and 5.0 in memory. Three bare copies of 1 MiB took 1.2 to 1.4 ms there in old blocks, and 2.1 to 4.2 in a growing file with its proof.
+So no one step is worth much, and only overlap helps.
+
+## Trials
+Clusters of six nodes took turns on that quiet machine. `cp` is of 1 GiB from memory, in MiB/s, and MooseFS gave 408, 434 and 434. All of these have chains.
+
+| Trial | A lone 1 MiB, MiB/s | A lone 400 KB | `cp` | With `--save-on-close` | What became of it |
+| --- | --- | --- | --- | --- | --- |
+| None | 144 | 75 | 217, 222, 220 | 357, 347 | |
+| No file is filled ahead from writes of 256 KiB | 143 | 65 | 235, 236, 246 | 397, 368 | Kept from 768 KiB. The first `cp` wrote 3.6 times its bytes, not 4.8 |
+| That, with the owner's payloads from a ring | 142 | 67 | | | This is the most that a pool could gain, so none was built |
+| That, with requests leaving in 64 KiB | 142 | 64 | | | No gain |
+| That, with the owner's own volume first | 145 | | | | No gain |
+| That, with journals in memory | 194 | | 317 | 623 | |
+
+`O_DIRECT` was no faster than the page cache in bare trials of three copies, on either machine.
+
+A flush costs a node 7 ms of CPU for each MiB that was written in large pieces, and 12 ms in pieces of 8 KiB. Reading its records through pooled buffers, eight to a goroutine, saved 15% of the latter and nothing of the former.
+That is 3% of a small write's whole cost, for a second way to assemble a chunk, so it was not kept. A pack's memory is shared with the caches, and so was not pooled.
