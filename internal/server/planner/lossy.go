@@ -12,8 +12,7 @@ import (
 // are slow to show which end is at fault. The counts of repeated packets show it: a node that loses packets does so with every
 // other zone, while those lose few between them. That holds of all the nodes of a zone at once, too.
 const (
-	// lossyShare is above what a link loses that is merely full. A node that has more to carry than the others must
-	// lose twice that.
+	// lossyShare is above what a link loses that is merely full. A node whose link may well be full must lose twice that.
 	lossyShare = 1.0 / 8
 	// lossySpan is long enough to hear from most peers. A verdict takes two in a row, so that a short cut makes none.
 	lossySpan = probe.Window / 6
@@ -144,13 +143,13 @@ func (p *plan) tooLossyToHandOff(shard ident.Shard) bool {
 // findLosses fills in each node's lossiness.
 func (p *plan) findLosses() {
 	typical := median(p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }), (*node).linkTraffic)
-	outnumbered := p.OutnumberedZones()
+	outnumbered, saturated := p.OutnumberedZones(), p.saturated()
 	for newest := time.Duration(0); newest < probe.Window; newest += lossySpan {
 		l := p.countLosses(newest)
 		for _, n := range p.everyNode() {
 			share, control := l.of(n)
 			allowed := lossyShare
-			if traffic := n.linkTraffic(); clearlyMore(traffic, typical) || outnumbered[n.Zone] && traffic > max(typical, lightTraffic) {
+			if traffic := n.linkTraffic(); clearlyMore(traffic, typical) || (saturated || outnumbered[n.Zone]) && n.doesItsShare(traffic, typical) {
 				allowed *= 2
 			}
 			tooMany := share >= max(allowed, 2*cleanerBy*control)

@@ -114,6 +114,7 @@ type comparison struct {
 	typical     latencies
 	typicalWork uint32
 
+	saturated      bool
 	inService      []*node
 	typicalTraffic [len(measured)]uint64
 }
@@ -121,7 +122,7 @@ type comparison struct {
 // compare takes the probes that were due from newest to oldest ago.
 func (p *plan) compare(newest, oldest time.Duration, needed quorum) *comparison {
 	inService, network := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }), slices.Index(measured[:], config.SlowNetwork)
-	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}, distance: map[*node]time.Duration{}, inService: inService}
+	c := &comparison{of: map[*node]latencies{}, samples: map[*node]int{}, distance: map[*node]time.Duration{}, inService: inService, saturated: p.saturated()}
 	for part, fault := range measured {
 		c.typicalTraffic[part] = median(inService, func(n *node) uint64 { return n.carries(fault) })
 	}
@@ -203,6 +204,9 @@ func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.D
 		}
 		if fault == config.SlowNetwork && n.report.Clients.Queued { // Its echoes wait for rounds of the turnstile.
 			usual = max(usual, crowdedEcho)
+		}
+		if c.saturated && n.doesItsShare(n.carries(fault), c.typicalTraffic[part]) {
+			continue
 		}
 		allowed := max(time.Duration(busy*float64(usual)), c.explainedByTraffic(n, part))
 		if took := c.of[n][part]; took >= max(floor, allowed) {

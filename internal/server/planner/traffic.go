@@ -44,3 +44,17 @@ func (c *comparison) explainedByTraffic(n *node, part int) time.Duration {
 	}
 	return min(failingLatency, outlierFactor*median(equals, func(other *node) time.Duration { return c.of[other][part] }))
 }
+
+// saturated reports whether the commits of most nodes in service are late. No one slow node does that, since a commit needs
+// only two replicas of three.
+func (p *plan) saturated() bool {
+	inService := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() })
+	return 2*len(those(inService, func(n *node) bool { return n.report.Shrink.Congested })) > len(inService)
+}
+
+// doesItsShare reports whether a node in service carries about as much as the typical one, and that is more than a little.
+// Near its limit, a disk or a link that is a tenth slower than the rest has many times their queue. To relieve it in a saturated
+// cluster would only lengthen theirs.
+func (n *node) doesItsShare(traffic, typical uint64) bool {
+	return n.InService() && typical > lightTraffic && !clearlyMore(typical, traffic)
+}

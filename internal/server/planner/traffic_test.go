@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/planner"
 	"github.com/shoal-fs/shoal/internal/server/probe"
 )
@@ -35,6 +36,36 @@ func TestANodeIsNotBlamedForTheQueuesOfItsOwnTraffic(t *testing.T) {
 			}
 		}
 		if m.run(time.Minute); !slices.Equal(m.faulty(), test.blamed) {
+			t.Errorf("%s: %v are faulty", name, m.faulty())
+		}
+	}
+}
+
+// The disk of n3 takes ever so much longer than the others, all of which carry a lot.
+func TestASaturatedClusterKeepsANodeThatDoesItsShare(t *testing.T) {
+	const much = 100 << 20
+	for name, test := range map[string]struct {
+		congested int
+		carried   uint64
+		took      probe.Millis
+		blamed    bool
+	}{
+		"it keeps up":                   {congested: 12, carried: much * 9 / 10, took: 200},
+		"it keeps up in long syncs":     {congested: 12, carried: much * 9 / 10, took: 900},
+		"it falls behind":               {congested: 12, carried: much / 2, took: 200, blamed: true},
+		"the others have room to spare": {congested: 3, carried: much, took: 200, blamed: true},
+	} {
+		m := newProbedModel(t, 12)
+		m.run(probe.Window)
+		m.slow, m.amend = map[ident.NodeName]probe.Sample{"n3": {Sync: test.took}}, func(report *planner.Report) {
+			m.addProbes(report)
+			place := slices.IndexFunc(m.c.Nodes, func(n config.Node) bool { return n.Boot == report.Boot })
+			report.Traffic, report.Shrink.Congested = planner.Traffic{Journal: much, Link: much}, place < test.congested
+			if m.c.Nodes[place].Name == "n3" {
+				report.Traffic.Journal = test.carried
+			}
+		}
+		if m.run(time.Minute); len(m.faulty()) > 0 != test.blamed {
 			t.Errorf("%s: %v are faulty", name, m.faulty())
 		}
 	}
