@@ -50,7 +50,7 @@ type Reader struct {
 
 // NewReader makes a Reader.
 func NewReader(options ReaderOptions) *Reader {
-	return &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client)}
+	return &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client, options.Router)}
 }
 
 // Read returns bytes of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if

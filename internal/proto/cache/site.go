@@ -72,7 +72,7 @@ type SiteWatchdog struct{ watchdog *watchdog }
 
 // NewSiteWatchdog needs no closing.
 func NewSiteWatchdog(client *wire.Client) SiteWatchdog {
-	return SiteWatchdog{newWatchdog(context.Background(), client)}
+	return SiteWatchdog{newWatchdog(context.Background(), client, nil)}
 }
 
 // Call gives a call up once its cache has been silent for a third of a second, or has taken 6 s.

@@ -2,12 +2,14 @@ package cache
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/route"
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 type watchdog struct {
 	ctx      context.Context // of its pings, which also end when the client is closed
 	client   *wire.Client
+	router   *route.Router // is nil for site caches, which are in no table
 	suspects atomic.Int32
 
 	mu    sync.Mutex // guards nodes and their fields
@@ -41,8 +44,8 @@ type watched struct {
 	lanes    readLanes
 }
 
-func newWatchdog(ctx context.Context, client *wire.Client) *watchdog {
-	return &watchdog{ctx: ctx, client: client, nodes: map[string]*watched{}}
+func newWatchdog(ctx context.Context, client *wire.Client, router *route.Router) *watchdog {
+	return &watchdog{ctx: ctx, client: client, router: router, nodes: map[string]*watched{}}
 }
 
 // call runs a call to addr. Both patiences are multiplied by stretch, so that a caller who is slow itself gets through.
@@ -57,8 +60,8 @@ func (w *watchdog) callIn(ctx context.Context, addr string, lane wire.Lane, stre
 	watching := time.AfterFunc(pingAfter, func() {
 		ctx, cancel := w.client.WithPatience(ctx, addr, lane, callTimeout*time.Duration(stretch))
 		defer cancel()
-		for ctx.Err() == nil {
-			if w.silent(ctx, addr, slowPingThreshold*time.Duration(stretch)) {
+		for was := w.inService(addr); ctx.Err() == nil; {
+			if was && !w.inService(addr) || w.silent(ctx, addr, slowPingThreshold*time.Duration(stretch)) {
 				giveUp(wire.Errorf(wire.Unreachable, "cache node %s does not answer", addr))
 			}
 			_ = clock.Sleep(ctx, pingEvery) // the loop sees ctx end
@@ -73,6 +76,12 @@ func (w *watchdog) callIn(ctx context.Context, addr string, lane wire.Lane, stre
 		w.mark(w.node(addr), true)
 	}
 	return err
+}
+
+// inService reports whether the table has the node, and does not call it slow. Bytes that trickle from one that has just been
+// taken out would otherwise keep each call that has begun waiting.
+func (w *watchdog) inService(addr string) bool {
+	return w.router != nil && slices.ContainsFunc(w.router.Table().Nodes, func(n route.Node) bool { return n.Addr == addr && !n.Slow })
 }
 
 func (w *watchdog) silent(ctx context.Context, addr string, timeout time.Duration) bool {
