@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"time"
+	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -12,11 +12,10 @@ import (
 // are slow to show which end is at fault. The counts of repeated packets show it: a node that loses packets does so with every
 // other zone, while those lose few between them. That holds of all the nodes of a zone at once, too.
 const (
-	// lossyShare is above what a link loses that is merely full. A node whose link may well be full must lose twice that.
-	lossyShare = 1.0 / 8
-	// lossySpan is long enough to hear from most peers. A verdict takes two in a row, so that a short cut makes none.
-	lossySpan = probe.Window / 6
-	// The other zones must lose cleanerBy times less between them, and twice that for a verdict.
+	// A link that is merely full loses lossyShare only for moments. A node that has more to carry than the others must lose
+	// fullLinksShare.
+	lossyShare, fullLinksShare = 1.0 / 8, 1.0 / 6
+	// The other zones must lose cleanerBy times less between them.
 	cleanerBy = 4
 
 	// The way from one node to another counts for at most heaviestWay packets, so that one full link does not speak for a zone.
@@ -27,8 +26,31 @@ const (
 // packets counts those that were sent, and the repeats among them.
 type packets struct{ sent, resent float64 }
 
-func packetsOf(s probe.Sample) packets {
-	return packets{float64(s.Sent), float64(min(s.Resent, s.Sent))}
+func counted(sent, resent uint32) packets { return packets{float64(sent), float64(min(resent, sent))} }
+
+// A span gives the packets that a node has sent to each peer in some time.
+type span func(*probe.Report) map[ident.Boot]packets
+
+// recent returns the span that is made of some of probe.LossSpans.
+func recent(parts ...int) span {
+	return func(r *probe.Report) map[ident.Boot]packets {
+		to := map[ident.Boot]packets{}
+		for _, way := range r.Ways {
+			for _, part := range parts {
+				to[way.Peer] = to[way.Peer].plus(counted(way.Sent[part], way.Resent[part]))
+			}
+		}
+		return to
+	}
+}
+
+// wholeWindow is the span of all the samples.
+func wholeWindow(r *probe.Report) map[ident.Boot]packets {
+	to := map[ident.Boot]packets{}
+	for _, sample := range r.Samples {
+		to[sample.Peer] = to[sample.Peer].plus(counted(sample.Sent, sample.Resent))
+	}
+	return to
 }
 
 func (p packets) plus(more packets) packets {
@@ -50,20 +72,14 @@ type nodeAndZone struct {
 	zone ident.Zone
 }
 
-// countLosses takes the probes that were due from newest to lossySpan before that.
-func (p *plan) countLosses(newest time.Duration) *losses {
+func (p *plan) countLosses(in span) *losses {
 	l := &losses{map[nodeAndZone]packets{}, map[nodeAndZone]packets{}, map[[2]ident.Zone]packets{}, map[ident.Zone]bool{}}
 	for _, n := range those(p.everyNode(), func(n *node) bool { return n.report != nil }) {
-		ways := map[*node]packets{}
-		for _, sample := range n.report.Probes.Samples {
-			age, peer := sample.Age.Duration(), p.byBoot[sample.Peer]
-			if age >= newest && age < newest+lossySpan && sample.Sent > 0 && peer != nil && peer.Zone != n.Zone {
-				ways[peer] = ways[peer].plus(packetsOf(sample))
+		for boot, way := range in(&n.report.Probes) {
+			if peer := p.byBoot[boot]; peer != nil && peer.Zone != n.Zone && way.sent > 0 {
+				weight := min(1, heaviestWay/way.sent)
+				l.add(n, peer, packets{way.sent * weight, way.resent * weight})
 			}
-		}
-		for peer, way := range ways {
-			weight := min(1, heaviestWay/way.sent)
-			l.add(n, peer, packets{way.sent * weight, way.resent * weight})
 		}
 	}
 	return l
@@ -82,8 +98,7 @@ func (l *losses) add(from, to *node, way packets) {
 }
 
 // of returns the share of its packets that a node loses with each other zone, or zero if that may not be its own fault.
-// The control is the share that those zones lose between them.
-func (l *losses) of(n *node) (share, control float64) {
+func (l *losses) of(n *node) float64 {
 	share, witnesses := 1.0, 0
 	for zone := range l.zones {
 		if key := (nodeAndZone{n, zone}); zone != n.Zone {
@@ -97,25 +112,22 @@ func (l *losses) of(n *node) (share, control float64) {
 		}
 	}
 	if witnesses < config.CommitZones || others.lost()*cleanerBy > share {
-		return 0, 0
+		return 0
 	}
-	return share, others.lost()
+	return share
 }
 
 // LosesToAll reports whether a node's own counts show it losing many packets to each other zone. It needs nobody's report, which
 // such a node may not get.
 func LosesToAll(c *config.Config, own *Report) bool {
 	self, to := c.NodeByBoot(own.Boot), map[ident.Zone]packets{}
-	for _, sample := range own.Probes.Samples {
-		if sample.Age.Duration() >= lossySpan || self == nil {
-			break
-		}
-		if peer := c.NodeByBoot(sample.Peer); peer != nil && peer.InService() && peer.Zone != self.Zone {
-			to[peer.Zone] = to[peer.Zone].plus(packetsOf(sample))
+	for boot, way := range recent(0, 1)(&own.Probes) {
+		if peer := c.NodeByBoot(boot); self != nil && peer != nil && peer.InService() && peer.Zone != self.Zone {
+			to[peer.Zone] = to[peer.Zone].plus(way)
 		}
 	}
 	for _, way := range to {
-		if way.lost() < lossyShare*3/2 {
+		if way.lost() < fullLinksShare {
 			return false
 		}
 	}
@@ -124,9 +136,9 @@ func LosesToAll(c *config.Config, own *Report) bool {
 
 // lossiness is what the counts of packets say of a node.
 type lossiness struct {
-	// share is what it has lost in the newest span, if that is its own fault.
+	// share is what it has lost in the last few seconds, if that is its own fault.
 	share float64
-	// now is set if it has lost too many in that span, lasting if in the one before too, and lately if in any.
+	// now is set if that is too many, and lasting if so it was in each of probe.LossSpans. lately is also for the probes' window.
 	now, lasting, lately bool
 }
 
@@ -142,24 +154,23 @@ func (p *plan) tooLossyToHandOff(shard ident.Shard) bool {
 
 // findLosses fills in each node's lossiness.
 func (p *plan) findLosses() {
+	repeats := func(s probe.Sample) bool { return s.Resent > 0 }
+	if !slices.ContainsFunc(p.everyNode(), func(n *node) bool { return n.report != nil && slices.ContainsFunc(n.report.Probes.Samples, repeats) }) {
+		return
+	}
 	typical := median(p.nodesThat(func(n *node) bool { return n.alive() && n.InService() }), (*node).linkTraffic)
-	outnumbered, saturated := p.OutnumberedZones(), p.saturated()
-	for newest := time.Duration(0); newest < probe.Window; newest += lossySpan {
-		l := p.countLosses(newest)
-		for _, n := range p.everyNode() {
-			share, control := l.of(n)
-			allowed := lossyShare
-			if traffic := n.linkTraffic(); clearlyMore(traffic, typical) || (saturated || outnumbered[n.Zone]) && n.doesItsShare(traffic, typical) {
-				allowed *= 2
-			}
-			tooMany := share >= max(allowed, 2*cleanerBy*control)
-			switch n.loss.lately = n.loss.lately || tooMany; newest {
-			case 0:
-				n.loss.share, n.loss.now = share, tooMany
-			case lossySpan:
-				n.loss.lasting = n.loss.now && tooMany
-			}
+	outnumbered := p.OutnumberedZones()
+	first, now, window := p.countLosses(recent(0)), p.countLosses(recent(0, 1)), p.countLosses(wholeWindow)
+	spans := []*losses{first, p.countLosses(recent(1)), p.countLosses(recent(2))}
+	for _, n := range p.everyNode() {
+		allowed := lossyShare
+		if traffic := n.linkTraffic(); clearlyMore(traffic, typical) || outnumbered[n.Zone] && n.doesItsShare(traffic, typical) {
+			allowed = fullLinksShare
 		}
+		n.loss.share = max(first.of(n), now.of(n))
+		n.loss.now = n.loss.share >= allowed
+		n.loss.lasting = !slices.ContainsFunc(spans, func(l *losses) bool { return l.of(n) < allowed })
+		n.loss.lately = n.loss.now || window.of(n) >= allowed
 	}
 	for _, n := range p.nodes { // Otherwise the first of a zone would leave its shards to the next.
 		n.loss.lasting = n.loss.now && p.zoneHas(n, func(other *node) bool { return other.loss.lasting })

@@ -250,15 +250,18 @@ func (p *plan) judge(subjects []*node) {
 		} else if !slow {
 			v.fault = config.Sound
 		}
-		if v.clean = v.clean && !n.loss.lately; n.loss.lasting {
-			v = verdict{fault: config.SlowNetwork, took: probe.Timeout, failing: true}
-		}
+		v.clean = v.clean && !n.loss.lately
 		// Keys that cannot even read are shunned.
 		barred := (othersStore || fewDenied && n.report.Probes.Denied) && n.report.Probes.Barred && !n.withoutBucket() && !n.report.RegainedBucket
 		if v.fault == config.Sound && (barred || n.report.Probes.QuickestPulse.Duration() >= max(pulseFloor, pulseFactor*typicalPulse)) {
 			v = verdict{fault: config.NoBucket}
 		}
 		n.verdict = v
+	}
+	for _, n := range subjects {
+		if n.loss.lasting && !n.dead { // Its own reports may not be getting through.
+			n.verdict = verdict{fault: config.SlowNetwork, took: probe.Timeout, failing: true}
+		}
 	}
 	// A fault that most nodes share would herd all shards onto the last few to meet it. A stop has no other way to end.
 	cannotStore := those(subjects, func(n *node) bool { return n.verdict.fault == config.NoBucket })

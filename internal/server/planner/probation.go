@@ -101,7 +101,9 @@ func (p *plan) relieve(subjects []*node) {
 
 // relieveWorst reports whether there was one.
 func (p *plan) relieveWorst(subjects []*node) bool {
-	outliers := those(subjects, func(n *node) bool { return n.alive() && n.InService() && n.verdict.fault != config.Sound })
+	outliers := those(subjects, func(n *node) bool {
+		return (n.alive() || n.loss.lasting) && n.InService() && n.verdict.fault != config.Sound
+	})
 	if !p.relievable(1) {
 		outliers = slices.DeleteFunc(outliers, func(n *node) bool { return !n.Leaving })
 	}

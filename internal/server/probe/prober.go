@@ -71,7 +71,8 @@ type Prober struct {
 
 	mu      sync.Mutex // guards the rest, and the probes
 	probes  []*probe   // the oldest first
-	syncing bool       // a hung disk is given one sync, which the later probes share
+	losses  lossMeter
+	syncing bool // a hung disk is given one sync, which the later probes share
 	// These are set once the work has succeeded.
 	synced, echoed, stored bool
 	storing, barred        bool
@@ -127,8 +128,12 @@ func (p *Prober) probe(ctx context.Context, due time.Time) {
 	next := &probe{due: due, began: time.Now(), cache: p.o.CacheLatency()}
 	p.mu.Lock()
 	p.probes = append(slices.DeleteFunc(p.probes, func(old *probe) bool { return time.Since(old.due) >= Window }), next)
-	if peer := p.pickPeer(c, self); peer != nil {
-		next.peer = peer.Boot
+	if peers := p.peers(c, self); len(peers) > 0 {
+		peer := peers[p.o.Random.IntN(len(peers))]
+		if next.peer = peer.Boot; p.o.Retransmissions != nil {
+			p.losses.read(peers, p.o.Retransmissions)
+			next.sent, next.resent = p.losses.sample(peer.Boot)
+		}
 		p.running.Go(func() { p.echo(ctx, next, peer) })
 	}
 	if !p.storing && due.After(p.storeAfter) {
@@ -165,17 +170,14 @@ func (p *Prober) probeBucket(ctx context.Context, c *config.Config, self *config
 	p.storing = true
 }
 
-// pickPeer keeps to the nodes in service until one has answered: a wave of joiners may share a fault.
-// It picks no spot node, so that the loss of them all fails no probe. mu is held.
-func (p *Prober) pickPeer(c *config.Config, self *config.Node) *config.Node {
+// peers keeps to the nodes in service until one has answered: a wave of joiners may share a fault.
+// It has no spot node, so that the loss of them all fails no probe. mu is held.
+func (p *Prober) peers(c *config.Config, self *config.Node) []*config.Node {
 	peers := c.Neighbours(self.Boot, echoPeers, func(n *config.Node) bool { return !n.Spot && n.InService() })
 	if p.echoed && len(p.probes) > probationSamples {
 		peers = append(peers, c.Neighbours(self.Boot, echoPeers, func(n *config.Node) bool { return !n.Spot && n.State == config.Joining })...)
 	}
-	if len(peers) == 0 {
-		return nil
-	}
-	return peers[p.o.Random.IntN(len(peers))]
+	return peers
 }
 
 func (p *Prober) echo(ctx context.Context, of *probe, peer *config.Node) {
@@ -184,9 +186,6 @@ func (p *Prober) echo(ctx context.Context, of *probe, peer *config.Node) {
 	err := p.o.Echo(ctx, peer.Addr)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.o.Retransmissions != nil {
-		of.sent, of.resent = p.o.Retransmissions(peer.Addr)
-	}
 	if of.echoed = time.Now(); err != nil {
 		of.echoed = of.began.Add(Timeout)
 	}
@@ -287,6 +286,7 @@ func (p *Prober) Report() (report Report) {
 	if report.QuickestPulse, report.SlowestPulse = slices.Min(p.pulses[:]), slices.Max(p.pulses[:]); p.throttled {
 		report.SlowestPulse = ToMillis(PulseTimeout)
 	}
+	report.Ways = p.losses.ways(now)
 	report.Storing, report.Denied = p.pulsesAnswered >= pulsesKept, p.probeDenied || p.deniedFor > 0
 	switch report.Barred = p.barred || p.refused.Bytes > 0; {
 	case !p.synced:

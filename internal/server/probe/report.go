@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Report Sample Timing Trial
+//msgp:vartuple Report Sample Timing Trial Way
 //msgp:limit arrays:65536
 //msgp:replace config.Fault with:uint8
 
@@ -50,6 +50,15 @@ type Report struct {
 	Storing bool
 	// Denied is set if the store has refused the keys for any of those, or for the last probe.
 	Denied bool
+	Ways   []Way
+}
+
+const lossSpans = 3
+
+// Way counts the packets that a node has sent to a peer in each of LossSpans, and the repeats among them.
+type Way struct {
+	Peer         ident.Boot
+	Sent, Resent [lossSpans]uint32
 }
 
 // Trial asks a node whether it can store an object of a size that the asker cannot.

@@ -43,8 +43,8 @@ func (z Millis) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Samples)))
 	for za0001 := range z.Samples {
 		o, err = z.Samples[za0001].MarshalMsg(o)
@@ -67,6 +67,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, uint16(z.SlowestPulse))
 	o = msgp.AppendBool(o, z.Storing)
 	o = msgp.AppendBool(o, z.Denied)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ways)))
+	for za0003 := range z.Ways {
+		o, err = z.Ways[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ways", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -189,6 +197,31 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ways")
+			return
+		}
+		if zb0007 > zc289d990limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ways) >= int(zb0007) {
+			z.Ways = (z.Ways)[:zb0007]
+		} else {
+			z.Ways = make([]Way, zb0007)
+		}
+		for za0003 := range z.Ways {
+			bts, err = z.Ways[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ways", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -211,7 +244,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Timings {
 		s += z.Timings[za0002].Msgsize()
 	}
-	s += msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Ways {
+		s += z.Ways[za0003].Msgsize()
+	}
 	return
 }
 
@@ -492,5 +528,101 @@ func (z *Trial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Trial) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Way) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Peer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(lossSpans))
+	for za0001 := range z.Sent {
+		o = msgp.AppendUint32(o, z.Sent[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(lossSpans))
+	for za0002 := range z.Resent {
+		o = msgp.AppendUint32(o, z.Resent[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Way) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Peer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0002 != uint32(lossSpans) {
+			err = msgp.ArrayError{Wanted: uint32(lossSpans), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Sent {
+			z.Sent[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resent")
+			return
+		}
+		if zb0003 != uint32(lossSpans) {
+			err = msgp.ArrayError{Wanted: uint32(lossSpans), Got: zb0003}
+			return
+		}
+		for za0002 := range z.Resent {
+			z.Resent[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resent", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Way) Msgsize() (s int) {
+	s = 1 + z.Peer.Msgsize() + msgp.ArrayHeaderSize + (lossSpans * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (lossSpans * (msgp.Uint32Size))
 	return
 }

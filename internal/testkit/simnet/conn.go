@@ -42,6 +42,7 @@ type conn struct {
 	closed   bool
 	sentBy   time.Time // all that has been written, if the speed is limited
 	packets  uint32    // that it has sent on a lossy link
+	repeats  float64   // among those
 
 	readDeadline, writeDeadline time.Time
 }
@@ -140,7 +141,7 @@ func (c *conn) TryWrite(p []byte) int {
 func (c *conn) Packets() (sent, resent uint32) {
 	c.net.mu.Lock()
 	defer c.net.mu.Unlock()
-	return c.packets, c.packets / max(1, c.out.losesOneIn)
+	return c.packets, uint32(c.repeats)
 }
 
 func (c *conn) writeFailure() error {
@@ -169,7 +170,9 @@ func (c *conn) send(p []byte) int {
 		c.trickle(p)
 	}
 	if c.out.losesOneIn != 0 {
-		c.packets += uint32((len(p) + packetBytes - 1) / packetBytes)
+		packets := (len(p) + packetBytes - 1) / packetBytes
+		c.packets += uint32(packets)
+		c.repeats += float64(packets) / float64(c.out.losesOneIn)
 	}
 	to.buffered += len(p)
 	c.out.from.sent.Messages++

@@ -69,3 +69,16 @@ func TestLossesThatAllZonesShareAreBlamedOnNone(t *testing.T) {
 		w.wantNoneBlamed()
 	})
 }
+
+func TestAMomentOfLossesCostsNoNodeItsPlace(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Nodes: 6, Shards: 6}, func(w world) {
+		for range 3 {
+			w.betweenZones(w.Names("n1"), w.Net.SetLinkLoss, 2)
+			time.Sleep(1600 * time.Millisecond)
+			w.betweenZones(w.Names("n1"), w.Net.SetLinkLoss, 1<<30)
+			time.Sleep(5100 * time.Millisecond)
+		}
+		w.wantNoneBlamed()
+	})
+}
