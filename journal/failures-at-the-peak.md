@@ -28,6 +28,30 @@ For 6 s after the crash the links were full, and the writers got 1 to 3 MB/s. Th
 ## What it costs
 Holding writes to the third replica took three nodes on the kernel's links from 8.1 to 9.0 MB/s to 6.7 to 7.7 under BBR. The higher rate had been borrowed from the third copy. The local cluster's links lost nothing, and six nodes store 14 to 16 MB/s.
 
+## Six nodes at 80%
+Six nodes on the kernel's links stored 14.3 MB/s in a closed loop. These runs offered 11.4, beside small writes and reads of cold files. Each cell is the longest call of one run, in seconds.
+
+| | Write of 1 MiB | Write of 4 KiB | Read of that write | Cold read |
+| --- | --- | --- | --- | --- |
+| No fault | 1.7, 2.3 | 0.2, 0.2 | 0.4, 0.7 | 0.5, 0.4 |
+| A node is killed | 5.5 | 2.6 | 1.2 | 0.7 |
+| A machine vanishes | 4.6 | 2.8 | 0.9 | 2.2 |
+| It vanishes under the closed loop | 7.2 | 2.9 | 0.9 | 1.6 |
+
+The slowest large writes began seconds after the crash. The node that is left alone in its zone is then sent 11.4 MB/s over a link of 10. A silent machine takes 1.75 s to count as dead, so no read of its shards can go on within 1 s.
+
+## A drain beside crashes
+Six nodes had links of 25 MB/s, and took 16 MB/s of writes throughout. One was drained, and two others were killed 1 s and 19 s later, each for 6 s. The leaver's disk was deleted as soon as it was safe, and every frame was then read back without a further zone.
+
+| Unflushed in the cluster, about half of it on the leaver | Safe to terminate after | Longest call | Largest node |
+| --- | --- | --- | --- |
+| 1.0 GB | 79 s | 4.0 s | 477 MiB |
+| 2.6 GB | 192 s | 3.5 s | 645 MiB |
+
+The time is linear, at about 7 MB/s of the leaver's data, and the longest call does not grow. The limit is the link of the leaver's zone-mate, which takes a copy of every new write, and had 9 MB/s to spare.
+By extrapolation, a leaver with 200 GB needs 8 hours on these links, and 4 minutes on links of 25 Gbit/s under the same share of load. Two sizes cannot show that memory stays flat.
+
 ## What is left
 Three nodes on the kernel's links still pass 10 s. Their longest write takes 6.3 to 9.5 s with no fault, since owners get equal shares of a link however many writers each has, and a single connection sometimes falls to 0.4 MB/s.
 A write that is 7 s old when its owner dies cannot end within 10 s, unless leases are shorter.
+With six nodes, the closed loop and journals of 400 MiB, writes took up to 10.6 and 13.7 s half a minute or more after the crash. Flushes then need their share of the links too, so that load is more than five nodes can carry.

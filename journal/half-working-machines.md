@@ -34,6 +34,18 @@ nodes as well as by clients. A throttled disk does little work, so it is not exc
 The floor for links was 25 ms, and is 10. Even so, a node that lost a fifth of its incoming packets alone was relieved in only one run of seven, on a machine with a load
 average of 100 to 300. With loss both ways it was relieved within 30 s.
 
+## Sound nodes at the peak
+
+At [the whole peak](the-peak.md), nodes were taken out 99 times with no fault, 68 of them for a slow journal. One such machine's bare syncs took 0.4 ms, and 1.2 ms at the 95th percentile.
+The reports were not kept, so the cause is inferred. A stretch has 20 samples, and one stall of 0.5 s lifts its mean over the floor of 25 ms. The excuses for traffic did not apply, since all nodes carried about the same.
+
+Relief pays only if the others have room, so two rules now weigh that. Both concern only a node that carries at least three quarters of what the typical one does.
+
+- While the commits of most nodes are late, the time that its journal or link takes does not count.
+- While it moves over 32 MiB/s, the floors are 250 ms for its journal and 100 ms for its link.
+
+The price is that a disk or a link which is slow, but keeps up, stays until the load ebbs. Both rules were tested on the planner's model, and not on separate machines.
+
 ## One remedy
 
 Relief could have been a fifth state. Sending the node back to `joining` needed none, and made joiners, returning nodes and outliers one case.
@@ -93,7 +105,7 @@ for another source (`stall`). A client that keeps changes waiting gets no leases
 
 These rules decide when a node is relieved of its work.
 
-- **What is slow:** 8 times the median node, and over 25 ms: 10 ms between nodes, or 250 ms for a cache disk. A node that is asked for more than the median one may be slower in proportion. One that moves clearly more bytes is compared only with those that move as many, unless it takes 750 ms. When all are slow, none is relieved.
+- **What is slow:** 8 times the median node, and over 25 ms: 10 ms between nodes, or 250 ms for a cache disk. A node that is asked for more than the median one may be slower in proportion. One that moves clearly more bytes is compared only with those that move as many, unless it takes 750 ms. When all are slow, none is relieved. [A busy cluster](#sound-nodes-at-the-peak) has higher floors, and [lost packets](lossy-zones.md) have a rule of their own.
 - **How soon:** Within about 15 s. A disk that hangs or a link that loses large packets is noticed within 4 s, a node that workers cannot reach within 10 s, and stalled requests to the bucket within 20 to 40 s.
 - **The bucket:** A node fails if it cannot store an object and read it back, though others can. It also fails if its GETs or PUTs of some size keep failing, are throttled or get no answer while another node passes that size, or if its small PUTs all take over 1 s while those of others are quick. A node that cannot reach the bucket hands off its shards within about 6 s, if nodes in two zones can.
 - **Coming back:** By itself, after 15 s of good probes. It stays out for at least 20 s, which doubles with each relapse up to 43 minutes. A restart wipes the record.

@@ -9,9 +9,10 @@ TCP turns loss into stalls that double. A stall of 1.8 s counts as a cut, a cut 
 ## The design
 Probes already carried the kernel's counts of repeated packets, for `status`. The planner now reads them (`planner/lossy.go`).
 
-- **A node is lossy if it loses an eighth of its packets with each other zone, while those lose eight times less between them.** A sound node loses packets with only one zone, so this tells the ends apart, for a node or a whole zone.
-- That must hold for two spans of 2.5 s. All of a zone's lossy nodes then go in one epoch. Weaker evidence decides which end of a cut is blamed.
+- **A node is lossy if it loses an eighth of its packets with each other zone, while those lose four times less between them.** A sound node loses packets with only one zone, so this tells the ends apart, for a node or a whole zone.
+- That must hold in each of three spans, which cover 4.5 s. All of a zone's lossy nodes then go in one epoch. Weaker evidence decides which end of a cut is blamed.
 - **Its shards are taken over, and not handed off.** It keeps no third copies either, since it could not keep up.
+- A read that is under way leaves a cache node once that is out of service. Bytes that trickled had kept cold reads waiting for 11.4 and 12.5 s.
 - A watcher whose own counts show it lossy leaves the planning to another.
 
 | Step, with 30% lost each way | Longest call, s | Sound nodes taken out |
@@ -23,7 +24,9 @@ Probes already carried the kernel's counts of repeated packets, for `status`. Th
 The first row had 6 MB/s of writes, and the others 3 to 4. In the second, 141 of one node's 171 handoffs were given up, in three rounds, and each was then a takeover.
 
 ## Wrong guesses
-- **We took 10% for more than a full link loses.** Under BBR, sound nodes on full links reached 16% with both other zones for a moment. Hence the control, and twice the threshold for a node with more to carry.
+- **We took 10% for more than a full link loses.** Under BBR, sound nodes on full links reached 16% with both other zones for a moment. Hence the control, and a sixth for a node with more to carry.
+- **We then asked for too much.** With a control eight times cleaner, or twice the threshold wherever commits were late, a loss of 20% was found after 7 to 12 s, and writes took 11 to 17 s.
+- **We trusted the probes' samples.** Each covers the time since its peer was last drawn, so cuts of 1 s looked like 5 s of loss, and relieved a sound node. Each probe now reads the counts of all twelve peers.
 - **We expected `TCP_THIN_LINEAR_TIMEOUTS` and a longest timeout of 1 s to shorten the stalls.** The longest calls were 10.4, 5.0 and 9.5 s with them, and 7.0, 5.0 and 6.9 s without. They were not kept.
 
 ## What is left

@@ -6,7 +6,7 @@
 
 **Cause.** The takeover takes about 3 s, and [the new owner then waits for leases](../carried-silence.md).
 
-**Fix.** None has been tried. Even without that wait, a takeover that begins so late passes 10 s.
+**Fix.** None has been tried. Even without that wait, a takeover that begins so late passes 10 s. The old owner's lease lasts until 11.2 s at least, so the test's 11 s would need shorter leases.
 
 **Cost.** None.
 

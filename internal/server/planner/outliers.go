@@ -208,7 +208,7 @@ func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.D
 		if c.saturated && n.doesItsShare(n.carries(fault), c.typicalTraffic[part]) {
 			continue
 		}
-		allowed := max(time.Duration(busy*float64(usual)), c.explainedByTraffic(n, part))
+		allowed := max(time.Duration(busy*float64(usual)), c.explainedByTraffic(n, part), c.floorWhileBusy(n, fault))
 		if took := c.of[n][part]; took >= max(floor, allowed) {
 			return fault, took
 		}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -57,4 +58,21 @@ func (p *plan) saturated() bool {
 // cluster would only lengthen theirs.
 func (n *node) doesItsShare(traffic, typical uint64) bool {
 	return n.InService() && typical > lightTraffic && !clearlyMore(typical, traffic)
+}
+
+// A node that moves heavyTraffic over its link, and does its share, must be as slow as busyFloors to lose its place. Its work and
+// its cache would go to nodes that are as busy. A commit passes over one journal of three, and one stall lifts a mean over floors.
+const heavyTraffic = 32 << 20
+
+var busyFloors = map[config.Fault]time.Duration{
+	config.SlowJournal: 250 * time.Millisecond, config.SlowNetwork: 100 * time.Millisecond, config.UnreachedByClients: 100 * time.Millisecond,
+}
+
+// floorWhileBusy returns the least time of a part that counts against a living node because of its traffic, or zero.
+func (c *comparison) floorWhileBusy(n *node, fault config.Fault) time.Duration {
+	link := n.carries(config.SlowNetwork)
+	if link < heavyTraffic || !n.doesItsShare(link, c.typicalTraffic[slices.Index(measured[:], config.SlowNetwork)]) {
+		return 0
+	}
+	return busyFloors[fault]
 }

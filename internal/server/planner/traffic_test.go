@@ -50,10 +50,10 @@ func TestASaturatedClusterKeepsANodeThatDoesItsShare(t *testing.T) {
 		took      probe.Millis
 		blamed    bool
 	}{
-		"it keeps up":                   {congested: 12, carried: much * 9 / 10, took: 200},
+		"it keeps up":                   {congested: 12, carried: much * 9 / 10, took: 400},
 		"it keeps up in long syncs":     {congested: 12, carried: much * 9 / 10, took: 900},
-		"it falls behind":               {congested: 12, carried: much / 2, took: 200, blamed: true},
-		"the others have room to spare": {congested: 3, carried: much, took: 200, blamed: true},
+		"it falls behind":               {congested: 12, carried: much / 2, took: 400, blamed: true},
+		"the others have room to spare": {congested: 3, carried: much, took: 400, blamed: true},
 	} {
 		m := newProbedModel(t, 12)
 		m.run(probe.Window)
@@ -63,6 +63,34 @@ func TestASaturatedClusterKeepsANodeThatDoesItsShare(t *testing.T) {
 			report.Traffic, report.Shrink.Congested = planner.Traffic{Journal: much, Link: much}, place < test.congested
 			if m.c.Nodes[place].Name == "n3" {
 				report.Traffic.Journal = test.carried
+			}
+		}
+		if m.run(time.Minute); len(m.faulty()) > 0 != test.blamed {
+			t.Errorf("%s: %v are faulty", name, m.faulty())
+		}
+	}
+}
+
+// All nodes serve many reads, and no commit is late.
+func TestABusyNodeMustBeMuchSlowerToLoseItsPlace(t *testing.T) {
+	const much = 150 << 20
+	for name, test := range map[string]struct {
+		others, own uint64
+		slow        probe.Sample
+		blamed      bool
+	}{
+		"its syncs stall now and then": {others: much, own: much, slow: probe.Sample{Sync: 100}},
+		"its link has a queue":         {others: much, own: much, slow: probe.Sample{Echo: 60}},
+		"its disk is really slow":      {others: much, own: much, slow: probe.Sample{Sync: 400}, blamed: true},
+		"its link carries too little":  {others: much, own: much / 2, slow: probe.Sample{Echo: 60}, blamed: true},
+		"the cluster is quiet":         {others: much / 10, own: much / 10, slow: probe.Sample{Sync: 100}, blamed: true},
+	} {
+		m := newProbedModel(t, 12)
+		m.run(probe.Window)
+		m.slow, m.amend = map[ident.NodeName]probe.Sample{"n3": test.slow}, func(report *planner.Report) {
+			m.addProbes(report)
+			if report.Traffic.Link = test.others; m.c.NodeByBoot(report.Boot).Name == "n3" {
+				report.Traffic.Link = test.own
 			}
 		}
 		if m.run(time.Minute); len(m.faulty()) > 0 != test.blamed {
