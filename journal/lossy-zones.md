@@ -32,3 +32,7 @@ The first row had 6 MB/s of writes, and the others 3 to 4. In the second, 141 of
 ## What is left
 A call can wait for the verdict and then for the old lease, which is 5 s and 3 s. Workers inside the zone have no better way out: their small writes took up to 3.7 s, and those of 1 MiB up to 18 s.
 With only two zones in service there is no control, and so no verdict.
+
+## As it stands
+With 20% lost under CUBIC the longest calls took 7.7 and 8.4 s, and with 40% under BBR, in the planner's own zone, 7.1 s. Those were writes of 1 MiB, and no read took over 4 s. After the verdict, calls were as quick as before.
+In two minutes on saturated links, with a crash, no sound node was taken out. The most that one lost in all three spans was 8%.
