@@ -42,3 +42,24 @@ A client now remembers its last 32 runs from a file's start, and 32 from elsewhe
 `shoal bench hot-set` with two Go clients of 32 MiB had the nodes send 1.21 times what was read before, and about 1.0 after, in one run each on loopback. A few of its reads hit the client's cache.
 
 Two options were dropped on paper. A gain that falls with the waste would slow every whole file, and still fetch a window too many. Cancelling at `Close` comes too late, since on a full link the replies are already queued at the node.
+
+## Beside MooseFS
+These are three alternating rounds on a virtual machine of 32 cores (AMD EPYC), flat, with all the changes above and those to [tiles](direct-cache-reads.md) and [sequences](sequences.md).
+**Its host was busy:** it took 605, 65 and 109 processor-seconds from Shoal's rounds of about 70 s, and 166, 71 and 1 from MooseFS's of about 35. So the first round favours nobody reliably, and the third favours MooseFS.
+The first four rows are set up as in [the entry on long reads](streams.md), and MooseFS is read with `O_DIRECT`. The rest are of `shoal bench all --sync --shape 7419 --duration 8s`.
+
+| | Shoal | MooseFS | Each round's ratio |
+| --- | --- | --- | --- |
+| One stream from a disk, MiB/s | 1,279; 1,488; 2,125 | 745; 591; 780 | 1.7; 2.5; 2.7 |
+| Eight | 2,051; 2,481; 3,345 | 1,327; 2,158; 2,500 | 1.5; 1.1; 1.3 |
+| One stream of fresh frames | 1,128; 1,230; 1,533 | 369; 584; 606 | 3.1; 2.1; 2.5 |
+| The nodes' µs for a tile from a disk | 97; 82; 60 | | |
+| `first-read`, MiB/s | 855; 1,473; 1,014 | 239; 688; 749 | 3.6; 2.1; 1.4 |
+| `first-read-8` | 877; 3,421; 1,985 | 611; 1,757; 1,852 | 1.4; 1.9; 1.1 |
+| `fresh-frames`, tasks a second | 10.1; 14.4; 14.1 | 2.0; 8.3; 18.2 | 5.1; 1.7; 0.8 |
+| Late frames, of 96 fresh ones of 12 MiB played at 24 a second during a render night | 96; 0; 2 | | |
+
+The last row's night had four mounts and four tasks a second, with frames of full size. Its two late frames missed by at most 6 ms.
+On a quiet machine half an hour earlier, without the hedges and the buffered frames, `first-read` gave 1,830, 1,868 and 1,747 MiB/s, and `first-read-8` 3,023, 2,951 and 2,978. MooseFS did not run there; its quiet rounds in [the release's table](figures-of-0.6.0.md) had 815 to 842, and 2,322 to 2,419.
+
+So one stream meets its aim of twice MooseFS in most rounds, and eight are about at theirs of 1.3. These rounds settle nothing about `fresh-frames`, whose time is mostly its writes.
