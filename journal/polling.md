@@ -26,9 +26,10 @@ The gain needs a device on which nobody sleeps. That gives up the loop's old inv
 | A lock, or the loss of its processor | A watch, which looks every 250 µs while there are shifts. It takes 3% of a core then. |
 
 - **One poller serves both connections.** The open of a backing file would otherwise take longer than the poller waits, and end a shift at each open.
-- **A shift begins after 16 brief requests** that each came within 60 µs of the last answer. A late or long one costs three. So a program that computes between its calls pays for little polling.
+- **A shift begins after 16 brief requests** that each came within 100 µs of the last answer. A late or long one costs three. So a program that computes between its calls pays for little polling. With 60 µs, a task of `job-starts` let 1 request in 60 come too late, and with 150 µs 1 in 770.
 - **A poller that waits for under a fifth of its time gets a helper,** up to four in all. A crowd beyond that gets the old loop.
-- **A poller yields at each look.** If that takes 250 µs, somebody else wants the core, and polling rests for 2 ms, doubling up to 1 s. This is what lanes lacked: a poller is an ordinary thread, so it cannot starve.
+- **A poller yields at each look.** If that takes 250 µs, somebody else wants the core, and polling rests for 2 ms, and four times as long each time, up to 1 s. This is what lanes lacked: a poller is an ordinary thread, so it cannot starve.
+  At first a rest doubled whenever the next stall came within twice its length. One busy moment then kept it at 1 s for good, and a count showed that 1% of a task's requests were polled. A rest now grows only if fewer requests were polled since the last than the stall took microseconds, and 95% are.
 - A read can block although the poll has just shown a request, if a killed caller withdraws that. On the hidden connection that could last for ever, so such a poller does not count among those that `Serve` waits for (`crew.go`). This was found by reading.
 
 ## Priority

@@ -25,8 +25,8 @@ import (
 var RuleWatchPollers = rule.Declare("a shift in which no poller moves is ended")
 
 const (
-	// pollFor is about twice what it costs to sleep and be woken.
-	pollFor = 60 * time.Microsecond
+	// pollFor covers the waking of a caller and its next call. It is a few times what it costs to sleep and be woken.
+	pollFor = 100 * time.Microsecond
 	// mostPollers is where a crowd's requests are better left to sleeping workers, since pollers read in turn.
 	mostPollers = 4
 	// stuckAfter is how often the watch looks, and how long a poller may be kept from its processor.
@@ -36,8 +36,10 @@ const (
 
 	// A brief request that comes within pollFor earns one credit, and any other loses missCost.
 	missCost, pollsFrom, mostCredit = 3, 16, 48
-	// Polling rests when the processors are wanted by others, for twice as long each time that it finds them still wanted.
+	// Polling rests when the processors are wanted by others, and for four times as long each time unless it has paid meanwhile.
 	leastRest, mostRest = 2 * time.Millisecond, time.Second
+	// worth is a tenth of what polling saves a request. It has paid if that covers the time for which it lost its processor.
+	worth = time.Microsecond
 
 	// roundOf requests tell a poller how busy it is.
 	roundOf = 64
@@ -56,6 +58,7 @@ type poller struct {
 	watching atomic.Bool
 
 	restsUntil, rest atomic.Int64
+	polled           atomic.Int64 // requests since the last rest
 }
 
 // shift is one spell of polling.
@@ -82,7 +85,7 @@ func (r *Request) isBrief() bool {
 	case Read:
 		in, _ := Parse[fuse.ReadIn](r)
 		return in.Size <= briefRead
-	case Lookup, Getattr, Open, Flush, Release, Opendir, Readdir, Releasedir, Readlink, Getxattr, Forget:
+	case Lookup, Getattr, Open, Flush, Release, Opendir, Readdir, Releasedir, Readlink, Getxattr, Forget, batchForget, interrupt:
 		return true
 	}
 	return false
@@ -150,14 +153,14 @@ func (p *poller) watch() {
 }
 
 // takeRest keeps any shift from beginning for a while.
-func (p *poller) takeRest(now time.Duration) {
-	rest, ended := time.Duration(p.rest.Load()), time.Duration(p.restsUntil.Load())
-	if now < ended {
+func (p *poller) takeRest(now, lost time.Duration) {
+	if int64(now) < p.restsUntil.Load() {
 		return
-	} else if rest *= 2; now-ended > max(rest, 8*leastRest) {
-		rest = 0
 	}
-	rest = max(leastRest, min(rest, mostRest))
+	rest := max(leastRest, min(4*time.Duration(p.rest.Load()), mostRest))
+	if time.Duration(p.polled.Swap(0))*worth >= lost {
+		rest = leastRest
+	}
 	p.rest.Store(int64(rest))
 	p.restsUntil.Store(int64(now + rest))
 }
@@ -178,6 +181,7 @@ func (p *poller) poll(s *shift, own *Request, helps bool) {
 			p.end(s)
 		}
 		r.serve(s)
+		p.polled.Add(1)
 		if waited += wait; count%roundOf != 0 {
 			continue
 		}
@@ -194,7 +198,7 @@ func (p *poller) poll(s *shift, own *Request, helps bool) {
 // addHelper is for the first poller, when it has hardly had to wait.
 func (p *poller) addHelper(s *shift, now time.Duration) {
 	if s.pollers.Load() >= mostPollers {
-		p.takeRest(now)
+		p.takeRest(now, mostRest)
 		return
 	}
 	s.pollers.Add(1)
@@ -223,7 +227,7 @@ func (p *poller) next(s *shift, requests *[2]*Request) (*Request, time.Duration)
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // This takes long only if another thread wants the processor.
 		before := now
 		if now = sinceStart(); now-before > stuckAfter {
-			p.takeRest(now)
+			p.takeRest(now, now-before)
 			break
 		}
 	}
