@@ -92,7 +92,7 @@ type Conn struct {
 
 func newConn(device *os.File, opts Options) *Conn {
 	c := &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
-	c.poller = &poller{home: c, patience: pollFor}
+	c.poller = &poller{home: c, pollFor: pollFor, stuckAfter: stuckAfter}
 	c.idle.Store(1) // The first worker counts from now on, so that no poller takes a request before Serve.
 	return c
 }

@@ -49,8 +49,9 @@ const (
 
 // poller decides when a connection and its guest are polled. All times are from sinceStart.
 type poller struct {
-	home, guest *Conn         // The guest may be nil.
-	patience    time.Duration // It is pollFor, except in tests.
+	home, guest *Conn // The guest may be nil.
+	// These are the constants of the same names, except in tests.
+	pollFor, stuckAfter time.Duration
 
 	shift    atomic.Pointer[shift] // nil while none is on
 	credit   atomic.Int32
@@ -94,7 +95,7 @@ func (r *Request) isBrief() bool {
 // note follows the arrival of each request, and reports whether it is brief and polling pays.
 func (p *poller) note(r *Request) bool {
 	now, brief := sinceStart(), r.isBrief()
-	if gap := now - time.Duration(p.lastAt.Swap(int64(now))); brief && gap < p.patience {
+	if gap := now - time.Duration(p.lastAt.Swap(int64(now))); brief && gap < p.pollFor {
 		p.earn(1)
 	} else {
 		p.earn(-missCost)
@@ -143,7 +144,7 @@ func (p *poller) watch() {
 		for unused := 0; unused < watchLingers; unused++ {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(stuckAfter))), nil) // time.Sleep would take a millisecond
 			if s := p.shift.Load(); s != nil {
-				if unused = 0; sinceStart()-time.Duration(p.lastAt.Load()) > stuckAfter && RuleWatchPollers.Kept() {
+				if unused = 0; sinceStart()-time.Duration(p.lastAt.Load()) > p.stuckAfter && RuleWatchPollers.Kept() {
 					p.end(s)
 				}
 			}
@@ -221,12 +222,12 @@ func (p *poller) next(s *shift, requests *[2]*Request) (*Request, time.Duration)
 				return r, now - began
 			}
 		}
-		if now-time.Duration(p.lastAt.Load()) > p.patience {
+		if now-time.Duration(p.lastAt.Load()) > p.pollFor {
 			break
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // This takes long only if another thread wants the processor.
 		before := now
-		if now = sinceStart(); now-before > stuckAfter {
+		if now = sinceStart(); now-before > p.stuckAfter {
 			p.takeRest(now, now-before)
 			break
 		}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
 // What a request's node tells the handler to do. The waits are for the answer to a later request.
@@ -38,7 +40,7 @@ type fakeCall struct {
 }
 
 // newKernels serves a home connection and its guest. When the test ends, the first must end by itself.
-func newKernels(t *testing.T) (both [2]*fakeKernel) {
+func newKernels(t *testing.T, patience time.Duration) (both [2]*fakeKernel) {
 	ids := new(atomic.Uint64)
 	for i := range both {
 		ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
@@ -49,7 +51,7 @@ func newKernels(t *testing.T) (both [2]*fakeKernel) {
 		both[i] = &fakeKernel{t: t, conn: newConn(os.NewFile(uintptr(ends[0]), "device"), opts), end: ends[1], ids: ids}
 	}
 	both[0].conn.AlsoPoll(both[1].conn)
-	both[0].conn.poller.patience = 10 * time.Millisecond
+	both[0].conn.poller.pollFor, both[0].conn.poller.stuckAfter = patience, patience
 	for _, k := range [...]*fakeKernel{both[1], both[0]} {
 		var running sync.WaitGroup
 		running.Go(func() { _ = k.conn.Serve(context.WithoutCancel(t.Context()), k) })
@@ -89,9 +91,13 @@ func (k *fakeKernel) Handle(r *Request) {
 	}
 	switch r.NodeId {
 	case waitWithContext:
+		done := r.Context().Done()
+		if polled && shift == r.conn.poller.shift.Load() {
+			k.t.Error("the shift goes on while its poller waits")
+		}
 		select {
 		case <-call.release:
-		case <-r.Context().Done():
+		case <-done:
 		}
 	case waitUnannounced:
 		<-call.release
@@ -119,27 +125,35 @@ func (c *fakeCall) isAnsweredWithin(limit time.Duration) bool {
 	}
 }
 
+// patient lets even a starved poller go on.
+const patient = 500 * time.Millisecond
+
 // passesABlockedPoller blocks a poller that has nobody behind it, and reports whether each connection still answers.
-func passesABlockedPoller(t *testing.T, how uint64, limit time.Duration) bool {
-	both := newKernels(t)
+func passesABlockedPoller(t *testing.T, how uint64, limit time.Duration, omitted ...*rule.Rule) bool {
+	both := newKernels(t, patient)
 	for home := both[0]; ; {
-		for _, k := range both {
-			<-k.send(Getattr, answerAtOnce).answered
+		for i := range 4 * pollsFrom {
+			<-both[i%2].send(Getattr, answerAtOnce).answered
 		}
-		alone := home.conn.idle.Load() == 0 && both[1].conn.idle.Load() == 0
+		alone := home.conn.idle.Load() == 0 && both[1].conn.idle.Load() == 0 && both[1].polled.Load() > 0
 		blocked := home.send(Getattr, how)
 		staged, passes := <-blocked.isPolled && alone, true
-		for _, k := range both {
-			passes = passes && (!staged || k.send(Getattr, answerAtOnce).isAnsweredWithin(limit))
+		if staged {
+			passes = allAnswer(both, limit, omitted)
 		}
 		close(blocked.release)
 		if <-blocked.answered; staged {
 			return passes
 		}
-		for range 2 * pollsFrom {
-			<-home.send(Getattr, answerAtOnce).answered
-		}
 	}
+}
+
+// allAnswer leaves the rules out only meanwhile, since a poller that loses a race for a request needs the watch too.
+func allAnswer(both [2]*fakeKernel, limit time.Duration, omitted []*rule.Rule) bool {
+	for _, r := range omitted {
+		defer r.Omit()()
+	}
+	return both[0].send(Getattr, answerAtOnce).isAnsweredWithin(limit) && both[1].send(Getattr, answerAtOnce).isAnsweredWithin(limit)
 }
 
 func TestABlockedPollerHoldsNobodyUpOnlyByTheRule(t *testing.T) {
@@ -148,16 +162,15 @@ func TestABlockedPollerHoldsNobodyUpOnlyByTheRule(t *testing.T) {
 			t.Error("a request is not answered")
 		}
 	})
-	defer RuleWatchPollers.Omit()()
 	t.Run("without", func(t *testing.T) {
 		for range 20 { // A helper may take the request.
-			if !passesABlockedPoller(t, waitUnannounced, 100*time.Millisecond) {
+			if !passesABlockedPoller(t, waitUnannounced, 2*patient, RuleWatchPollers) {
 				return
 			}
 		}
 		t.Error("the check passes without the rule")
 	})
-	t.Run("a handler that waits with its context needs no watch", func(t *testing.T) {
+	t.Run("a handler that waits with its context ends the shift itself", func(t *testing.T) {
 		if !passesABlockedPoller(t, waitWithContext, time.Minute) {
 			t.Error("a request is not answered")
 		}
@@ -165,12 +178,12 @@ func TestABlockedPollerHoldsNobodyUpOnlyByTheRule(t *testing.T) {
 }
 
 func TestEachRequestIsAnsweredAsShiftsComeAndGo(t *testing.T) {
-	both := newKernels(t)
+	both := newKernels(t, 2*time.Millisecond)
 	var callers sync.WaitGroup
 	for seed := range uint64(6) {
 		callers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 0))
-			for i := 0; i < 500 || seed == 0 && min(both[0].polled.Load(), both[1].polled.Load()) == 0; i++ {
+			for range 500 {
 				op, how := Getattr, uint64(answerAtOnce)
 				if draw := random.IntN(100); draw < 3 {
 					how += uint64(draw)
