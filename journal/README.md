@@ -25,6 +25,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The planner: who is alive, who plans, and how fast shards move](planner.md). How is a dead node noticed and replaced within 4 s?
 - [Routing](routing.md). How does a client cheaply leave a hung owner, and learn of new nodes?
 - [Making a tenfold resize cheap](resizing.md). Why did the p99 rise 39 times in the first resize with 4,000 clients?
+- [What a task waits for in a resize](what-a-resize-costs.md). Which of the waves and stages earn their time, and why is the goal of 1.2 still missed?
 - [Preparing a shrink](preparing-a-shrink.md). How do six nodes take on the work of sixty without the tasks noticing?
 - [Warm handoffs](warm-handoffs.md). Why did look-ups wait for the bucket after a large shard had moved, and what does a new node cost a client?
 - [Render night on separate machines](separate-machines.md). What does a resize cost where nodes share no processors or links?

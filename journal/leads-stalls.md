@@ -25,7 +25,7 @@ Each is a suspicion that a tester or a reviewer, a model, had left.
 
 ## Not tried
 
-- A soak of hours, to show that the heap is flat now that [X66](bugs/X66-departed-shards-keep-their-memory.md) is fixed.
+- A soak of hours, to show where the heap levels off. In 70 minutes it [still rose slowly](bugs/X66-departed-shards-keep-their-memory.md).
 - On full links, a flush logs that part of a sound file cannot be read.
 - On full cores, `shoal status` says that a worker must go through other nodes, and blames the firewall.
 - In an outage, a read of a file that had just been flushed waited for the bucket.

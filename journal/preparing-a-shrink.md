@@ -13,7 +13,7 @@ A drain by command of a third of the nodes or more now has three stages, which t
 | --- | --- | --- |
 | Preparing | Each node that stays copies the indexes and hot blocks of the shards that it owned before. Leavers push the chunks that readers have come back to, and begin to flush all that is 10 s old. | when all report that they are done, or after 45 s |
 | Moving | Every 2 s, each node that stays takes up to eight shards for each 100 of its share. One whose commits are late sits out for up to 8 s. | when no leaver has a shard |
-| Lending | Leavers answer reads and lend chunks and blocks. In each second a fifth of them may go, so their connections close gradually. | for a leaver, once its use has fallen to a fifth; or after 20 s, if the drain began 50 s ago |
+| Lending | Leavers answer reads and lend chunks and blocks. In each second a fifth of them may go, so their connections close gradually. | when the last has gone. At first each also waited for its caches to fall idle, which [gained nothing](what-a-resize-costs.md#what-we-chose) |
 
 The stages give no authority. Each only delays a step that an ordinary drain takes at once, so the planner may end them at any moment, and a wrong stage costs only time.
 It does so if the cluster is idle, if a node is lost, after four minutes, or if a leaver's shard has a replica on a node that is ill, restarts or has been told to quit.
@@ -38,7 +38,7 @@ We first let only the affected node hurry when it failed or got a signal. But it
 ## Growing in waves
 
 In a full-size run of 57720707, light tasks were slowest in the 6 s in which 918 shards moved, in about 47 epochs, while the new nodes also loaded the hot lists. So a busy cluster that has at least doubled now moves its shards in a wave each 2 s,
-and a node's loading stands still while shards move, for up to 45 s. If the commits of all the giving nodes are late, they get relief at once. Growing from 6 to 60 nodes took 31 s, against 12. Neither change has been shown to lower a ratio.
+and a node's loading stands still while shards move, for up to 45 s. If the commits of all the giving nodes are late, they get relief at once. Growing from 6 to 60 nodes took 31 s, against 12. [On thin links](what-a-resize-costs.md#on-thin-links) the two together lower the ratio from about 1.7 to 1.3.
 
 ## What it gave
 
@@ -53,7 +53,19 @@ The ratios are to the same run's steady p99. The worst 30 s are in brackets. Eve
 | The same on 0.5.0, with a far busier host | 15.98 | 0.65 | 0.51 | 11 | 0.38 |
 
 The last two had 32 cores, disks in memory, eight mounts and four tasks a second with full-size frames. **None of this shows the goal of 1.2.** The windows have 110 to 720 tasks, and the thin runs shared their cores with other work.
-In the flat run, starting a program took over 10 s at about 19, 43 and 67 s, with no slow call. That set the steady p99, so its ratios flatter. We did not trace it. The shrink's median was 3.06 s against 2.98, and its slowest tasks came as the leavers went.
+In the flat run, starting a program took over 10 s at about 19, 43 and 67 s, with no slow call. That set the steady p99, so its ratios flatter. [Busy processors](what-a-resize-costs.md#at-real-size-on-one-machine) do the same. The shrink's median was 3.06 s against 2.98, and its slowest tasks came as the leavers went.
 
 The simulator struck 272 shrinks with faults: 92 in their first stage, 52 in the second, 126 in the third, and two in seeds that failed. No seed gave a wrong answer.
-In those two, 710591 and 712250, the last audit outlasted its two minutes. Both have 18 nodes and snapshots, and their loads ran longer for this storm. The audit reads one file after another from the bucket, so it grows with the load. We have left the seeds and the limit as they are.
+In those two, 710591 and 712250, the last audit outlasted its two minutes.
+
+## The two seeds
+
+In 710591 only spot nodes left, and they waited 50 s for their caches to fall idle while the load went on writing. That seed lets a node fetch two chunks at once, so its audit reads about 20 files a second, and the extra files were too many.
+Both seeds passed, once each, when that wait was deleted. The seeds and the limit are unchanged. The audit still grows with the load, so a seed with a longer run may meet the limit again.
+
+We thought of letting a small read pass a full node's queue of fetches. At the real limit of 4,096 it would only wait in the bucket's queue instead, so it would have served the seed alone.
+
+A repeat of 710591 also had three changes stall for 10 to 14 s, long after the last fault. Looking for the cause found two faults.
+
+- **Changes raced for the room that a checkpoint made.** With that seed's tiny overlays only a few fit, and in a trace one record woke 25 times before it got in. They now wait in line, and a record that loses its room keeps its place. Nobody holds the line while loading metadata, which would make a convoy after an outage.
+- **A full overlay waited for the turn of a drain's flush.** We found that by reading, and it needs no tiny limit: a busy shard can fill 32 MiB while a node's other shards take their turns. `TestChangesDoNotWaitForTheTurnOfADrainsFlush` fails without the fix.

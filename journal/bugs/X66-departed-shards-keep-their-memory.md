@@ -20,7 +20,14 @@ Only the owner that merged a run away dropped its blocks, so a shard that came a
 
 **Cost.** A shard that returns after more than ten minutes reads its blocks from the cache disk, and they no longer count as its working set. A sweep holds the cache's lock while it walks the blocks, which no look-up in memory takes. That was not timed.
 
-**Evidence.** The tests show each cache emptied. **No soak has been repeated, so a flat heap is not yet shown.** One real run of each build, with 30,000 files, three resizes and 11 idle minutes, was too small to tell:
-the three heaps ended at 78, 76 and 77 MB before the fix, and at 76, 75 and 75 after it.
+**Evidence.** The tests show each cache emptied. **The heap is still not flat.** Three nodes of 3791c6ee ran for 70 minutes, through 104 rounds of a light render night, two resizes and a kill. Each figure is the mean of 30 profiles.
+
+| Minute | 6 | 16 | 25 | 37 | 47 | 57 | 67 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Heap, MB | 102 | 111 | 114 | 112 | 118 | 117 | 120 |
+| Of that, blocks that the node has built | 1.9 | 4.7 | 6.1 | 6.0 | 7.9 | 9.2 | 11.1 |
+
+That is 11 MB an hour after the first quarter, where the same load rose by 37 MB in half an hour before the fix. In the last half hour, blocks were two thirds of the rise, and no other site grew by 2 MB.
+Each round removes its tree, and yet the bucket ended with about 12 MB of what looked like runs. So the cache probably follows metadata that no merge has yet dropped, up to its bound. We did not check what those runs hold.
 
 **Tests.** `shard.TestANodeFreesTheMetadataOfShardsThatHaveLeft`, `tier.TestSweepsFreeOnlyTheBlocksOfAShardThatStaysAway`, `journal.TestRecordsThatWereReadAheadAreFreedAfterAWhile` and `namespace.TestOnlyTheDecodedInodesOfShardsInUseAreKept`.
