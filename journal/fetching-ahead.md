@@ -22,7 +22,7 @@ A sweep spends credit, and one credit is one request, 32 inodes or 16 KiB. It ea
 A client is far if its *quickest* answer of the last 10 to 20 minutes took 10 ms. An average would take an overloaded cluster for a far one, and 4,000 workers would then add to the overload.
 It takes 12 answers to decide that. A client whose first call is slow pings the node until it has those, or one quick one.
 
-A far client also lists a folder in the round trip of its first `stat`, rounds a miss in a file out to 1 MiB, and fetches a shared library whole when it is opened.
+A far client also lists a folder in the round trip of its first `stat`, rounds a miss in a file out to 1 MiB, and fetches a shared library whole when it is loaded.
 
 ## What each step gained
 
@@ -60,6 +60,25 @@ So a job that picks a few siblings at random pays up to 8% more requests, and ga
 - **A near sweep can start at the first sibling.** It then spent its little credit behind the program, and took 775 round trips for assets in order. It now skips what has been entered.
 - **A render worker would meet no siblings worth a sweep.** Its shots are siblings. In three short render nights the scout listed other shots, which cost about a quarter more revocations. A near client now starts no sweep among folders in one of which it has changed a name. With that, two more pairs of nights had 60.7 and 69.5 operations a second at the servers, against 60.3 and 70.9 without the scout, and no more revocations. They had three nodes, two mounts, small frames and 30 tasks or so each.
 
+## What guesses cost others
+
+A tester, a model, had a far workstation read two files, and then rewrote 150 others from the farm. That took 11 s at 70 ms, against 0.4 s with a workstation of 0.5.0. At 150 ms the idle workstation was also suspended.
+
+An answer without a round trip needs its lease before the program asks. So no design makes a guess free for a writer that comes in between, and the aim is a cost that does not grow with the number of files.
+
+| Option | Why not |
+| --- | --- |
+| Guess only at what has long been unchanged. | Old textures are republished too, and a tree that was just copied in would be slow. |
+| Let unused guesses lapse. | It needs a timer, and an import uses some of its guesses many seconds later. Until then the writer pays in full. |
+| The client drops its leases and says so. | A late message could end a lease that had been taken again. |
+| The owner evicts the keys. | That takes them from every worker too. With only one holder taken out, a later change would wait for the latest recall and miss the earlier one. |
+| **The first revoked guess gives back all.** | Chosen. The client asks to have its own leases revoked, and counts as their holder until it has confirmed (`lease/giveback.go`). |
+
+The rewrite then took 1.1 s at 70 ms and 1.4 s at 150 ms, where 0.5.0 had 1.1 s on the same crowded cores, and nobody was suspended. The owner still notes that the client may have those files open.
+The inodes that come with a listing count as guesses too, since one frame would otherwise lease all of its neighbours.
+
+The same tester read 64 bytes of five libraries of 40 MiB, which pulled 211 MB. A library over 2 MiB is now fetched whole at its first page fault, or as it is opened if the one before it was mapped. A large file's header is rounded out to 64 KiB only. The five now pull under 1 MB.
+
 ## What stands in the way
 
 A trace of the import shows about 45 waits, of 4.7 s in all. A quarter of that is the link's time for large libraries. The rest are first files of a kind in a folder, and libraries that other libraries name.
@@ -67,5 +86,5 @@ The aim was 8 s, and the best runs took 8.2 to 8.9. Half as many bytes on their 
 Only a record of an earlier start, or reading a library's list of what it needs, could foresee those.
 
 A folder that is being written to loses its listing with each new name, and the scout lists a folder once a minute at most. So each new frame there costs a far reader one round trip.
-A lease that was taken in vain makes the next writer of that key wait for one long round trip.
-A tester, a model, measured that: after a far mount had read two files, rewriting 150 others in sibling folders took 11 s at 70 ms, against 0.4 s beside a mount of 0.5.0. The cure would be to give up all of a sweep's unused leases once one is revoked. No message gives a lease up without a change, so it is not built.
+A writer that meets a guess waits about four long round trips, until all are given back. A workstation that goes on browsing among the farm's work guesses again, and so costs that again.
+One conflict also gives back the guesses of an unrelated import, which must take its leases again, though not its bytes. A library that is mapped and hardly used still comes whole.

@@ -40,6 +40,21 @@ These were taken with `shoal dev up --office 2`, at 70 ms and 100 MB/s. The node
 
 `shoal check watch` passed on the office's mounts, with 104,796 calls in 94 s. Meanwhile the cache was killed twice, paused, cut off, damaged and wiped, and the cluster went from 3 nodes to 6 and back. The longest stall was 3.4 s.
 
+## Thin links, slow caches and full disks
+
+A tester, a model, put real TCP through a link that queues and drops, which the local cluster's does not.
+
+| Finding | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| 31 MB through a sound cache at 20 Mbit/s | It fetched 24 MB ahead, which is 10 s of that link, and mounts gave up after 6. | It reads ahead by what the link delivers, as a client does. While other pieces arrive, it tells a waiting mount each second to ask again. | 46 s and 108 MB | 14 s and 32 MB |
+| The same without a cache | A node counted as silent after 150 ms, which is less than that round trip with its queue. | A far reader waits 1.5 s more. | 26 s and 50 MB | 16 s and 34 MB |
+| 18 MB from a cache behind 8 Mbit/s | Only a read of over 6 s counted against it. | A mount times both ways (`pace.go`), less what the cache has waited for the nodes. | 20 s | 4 s, and 1.8 s without a cache |
+| `warm --via` succeeded with a full disk. | A load ended once the bytes were in memory. | It waits for the disk, and at the end asks for each chunk again, since a tree may also evict itself. | | |
+
+One limit on the time could not serve both of the first and the third: a thin link needs a longer one, and a slow cache a shorter.
+The price is that a far reader waits 1.7 s for a frozen node, and that a cache which is slow, but quicker than the link, is passed by for some megabytes every five minutes.
+A cache whose own way to the cluster is slower than its mounts' is not passed by.
+
 ## What stands in the way
 
 A node [suspends](half-working-machines.md) a holder whose confirmations take over 100 ms, once those add up to 3.5 s. A mount takes a lease on an open file or folder again before it confirms, so at 70 ms it needs 140.

@@ -28,7 +28,8 @@ A path is either inside a mount on this machine, or starts at the file system's 
 Symbolic links below it are not followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.
 
 Each file is cached once, and any zone can read it from there. With --zone, each of those zones gets its own copy.
-With --via, the files go into an office's site caches. Name those just as its mounts do.`,
+With --via, the files go into an office's site caches. Name those just as its mounts do. It fails unless their disks have
+all of the files at the end.`,
 		Example: "  shoal warm /shows/reef/textures --addr store1:7460 --credential /etc/shoal/client.pem",
 		Args: func(cmd *cobra.Command, paths []string) error {
 			if list != "" {

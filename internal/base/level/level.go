@@ -78,6 +78,9 @@ var LentBlocks = Gate{6, "lending metadata"}
 // ReplacedCredential lets a client keep its id under another credential. A node of 0.5.0 would take it for a stranger.
 var ReplacedCredential = Gate{6, "replacing a mount's credential"}
 
+// GivenBackLeases is a request that a node of 0.5.0 does not know.
+var GivenBackLeases = Gate{6, "giving leases back"}
+
 // StampedSectors lets a journal answer after one sync. Release 0.5.0 cannot open a folder that has them.
 var StampedSectors = Gate{6, "stamping the journals' sectors"}
 

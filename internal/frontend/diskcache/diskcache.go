@@ -79,6 +79,7 @@ type Cache struct {
 	ended  chan struct{}
 
 	hitBytes, droppedBytes, errors atomic.Uint64
+	trouble                        atomic.Pointer[error]
 }
 
 // Open returns nil if the options name no folder. A folder that cannot be used is logged, and tried again later.
@@ -152,11 +153,42 @@ func (c *Cache) HasSomeOf(name chunk.Name) bool { return c != nil && c.index.tou
 // Keep queues the bytes of a Range that starts at from, and nobody may change them afterwards. It waits only while the
 // queue is full and the disk is working it off.
 func (c *Cache) Keep(name chunk.Name, from int, data []byte) {
+	mustBeRange(from, data)
+	if c != nil && !c.queue.add(piece{name: name, from: from, data: data}) {
+		c.droppedBytes.Add(uint64(len(data)))
+	}
+}
+
+// Write is Keep that returns once the disk has taken the bytes, or says why it has not.
+func (c *Cache) Write(ctx context.Context, name chunk.Name, from int, data []byte) error {
+	mustBeRange(from, data)
+	kept := make(chan error, 1)
+	p := piece{name, from, data, kept}
+	if c.queue.room.Acquire(ctx, p.weight()) != nil {
+		return context.Cause(ctx)
+	}
+	c.queue.pieces <- p
+	select {
+	case err := <-kept:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Trouble returns why the latest write failed, or nil.
+func (c *Cache) Trouble() error {
+	if c.queue.behind.Load() {
+		return stall.ErrStalled
+	} else if err := c.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func mustBeRange(from int, data []byte) {
 	if from%BlockSize != 0 || from+len(data) > chunk.Size {
 		panic(fmt.Sprintf("diskcache: %d bytes at %d are no range of blocks", len(data), from))
-	}
-	if c != nil && !c.queue.add(piece{name, from, data}) {
-		c.droppedBytes.Add(uint64(len(data)))
 	}
 }
 

@@ -17,6 +17,7 @@ type piece struct {
 	name chunk.Name
 	from int
 	data []byte
+	kept chan<- error // if set, has room for the result
 }
 
 func (p piece) weight() int64 { return int64(max(len(p.data), BlockSize)) }

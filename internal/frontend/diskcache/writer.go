@@ -16,7 +16,10 @@ const (
 	smallFiles = 1 << 18
 )
 
-var errDiskFull = errors.New("its disk is full of other files")
+var (
+	errDiskFull = errors.New("its disk is full of other files")
+	errNotOwned = errors.New("its folder cannot be opened, or another program is filling it")
+)
 
 // writer is the one goroutine that changes the folder.
 type writer struct {
@@ -31,10 +34,13 @@ func (w *writer) run(life context.Context) {
 	for {
 		select {
 		case p := <-w.queue.pieces:
-			if !w.keep(life, p) {
+			err := w.keep(life, p)
+			if w.trouble.Store(&err); err != nil {
 				w.droppedBytes.Add(uint64(len(p.data)))
 			}
-			w.queue.done(p)
+			if w.queue.done(p); p.kept != nil {
+				p.kept <- err
+			}
 		case <-life.Done():
 			if len(w.queue.pieces) == 0 {
 				return
@@ -80,19 +86,19 @@ func (w *writer) own(life context.Context) {
 	w.note(err)
 }
 
-func (w *writer) keep(life context.Context, p piece) (kept bool) {
+func (w *writer) keep(life context.Context, p piece) error {
 	if w.owned == nil && time.Since(w.tried) >= retryEvery {
 		w.open()
 		w.own(life)
 	}
 	if w.owned == nil {
-		return false
+		return errNotOwned
 	}
 	err := w.write(p)
 	if w.note(err); errors.Is(err, fs.ErrNotExist) { // The folder has been removed.
 		w.close()
 	}
-	return err == nil
+	return err
 }
 
 func (w *writer) write(p piece) error {

@@ -203,13 +203,13 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.id = c.wire.ID()
 	c.slowings.host, c.slowings.buckets = host, map[config.Slowing]tokenBuckets{}
 	c.router = route.NewRouter(route.Options{Client: c.wire, Seeds: opts.Addrs, Proven: opts.Predecessor != nil, Random: random, Log: c.log})
-	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random})
+	c.chunks = cache.NewReader(cache.ReaderOptions{Router: c.router, Client: c.wire, Zone: opts.Zone, Random: random, Far: c.distance.isFar})
 	c.via = sitecache.NewClient(opts.Via, wire.ClientOptions{
 		Network: cmp.Or[wire.Network](opts.Network, wire.TCP{}), Credential: opts.Credential, Clock: c.clock, Name: c.wire.NameAtNodes(),
 	}, c.router, c.log)
 	c.namedAt.Store(int64(c.clock.Now()))
 	c.holder = lease.NewHolder(lease.HolderOptions{
-		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.meta.drop, Observer: opts.Observer, Behind: c.behind,
+		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.drop, Observer: opts.Observer, Behind: c.behind,
 	})
 	if c.letGo = opts.LetGo; c.letGo == nil {
 		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
+	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -33,7 +34,7 @@ const (
 type dataCache struct {
 	windows   table[window]
 	disk      *diskcache.Cache // nil if there is none
-	inflow    inflow
+	inflow    cache.Inflow
 	streamers streamers
 	habits    habits
 	// flushed has the first windows' ids of some chunks for which readFresh has failed.
@@ -166,6 +167,9 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 			w = old.value
 		}
 		grain := max(w.grain(), c.leastGrain())
+		if end <= coarseGrain && inode.Size > farFile { // Many programs want only a large file's header.
+			grain = min(grain, coarseGrain)
+		}
 		from, to := s.from/grain*grain, min((s.to+grain-1)/grain*grain, int(ref.Length))
 		if inode.Size <= smallFile {
 			from, to = 0, int(ref.Length)
@@ -183,7 +187,7 @@ func (c *Client) want(ctx context.Context, inode *fsop.Inode, offset, end uint64
 		return w.entry()
 	})
 	for _, e := range added {
-		c.data.inflow.begin(e.to - e.from)
+		c.data.inflow.Begin(e.to - e.from)
 		fresh := ref.Fresh && (why != forTile || e.to-e.from >= minFreshRead || e.to == int(ref.Length) && e.from%windowSize == 0)
 		c.spawn(func() { c.fetch(name, ref, e, fresh) })
 	}
@@ -202,7 +206,9 @@ func (c *Client) fetch(name chunk.Name, ref fsop.ChunkRef, e *extent, fresh bool
 			lent = &e.buffer
 		}
 		if rest.data = c.via.Read(c.life, name, ref, rest.from, rest.to, lent); rest.data == nil {
+			arrived := c.via.TimeNodes(lacking.Len())
 			c.fetchFromNodes(name, rest, fresh, lent)
+			arrived()
 		}
 		switch e.err = rest.err; {
 		case e.err != nil:
@@ -218,7 +224,7 @@ func (c *Client) fetch(name chunk.Name, ref fsop.ChunkRef, e *extent, fresh bool
 		}
 	}
 	e.data = data
-	c.data.inflow.end(e.to-e.from, len(data), c.clock.Now())
+	c.data.inflow.End(e.to-e.from, len(data), c.clock.Now())
 	close(e.done)
 	e.release()
 }

@@ -33,6 +33,8 @@ type distance struct {
 // roundTrip is zero unless the client is far.
 func (d *distance) roundTrip() time.Duration { return time.Duration(d.far.Load()) }
 
+func (d *distance) isFar() bool { return d.roundTrip() > 0 }
+
 // timeAnswer follows a call. If the first was slow, pings decide soon whether the client is far.
 func (c *Client) timeAnswer(addr string, asked clock.Instant) {
 	if !c.distance.note(asked, c.clock.Now()) || c.distance.pinged.Swap(true) {

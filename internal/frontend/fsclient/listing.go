@@ -44,6 +44,7 @@ type whichInodes int
 const (
 	noInodes      whichInodes = iota
 	settledInodes             // as for fsop.ListRequest.Settled
+	likelyInodes              // all of them, though only one is wanted yet
 	allInodes
 )
 
@@ -168,16 +169,20 @@ func (c *Client) cachedListing(dir ident.Ino) (*listing, Lease) {
 }
 
 func (c *Client) fetchPage(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes whichInodes) (Page, error) {
-	req := &fsop.ListRequest{Holder: c.id, Dir: dir, After: after, Limit: fsop.MaxDirPage, Inodes: inodes == allInodes, Settled: inodes == settledInodes}
+	req := &fsop.ListRequest{Holder: c.id, Dir: dir, After: after, Limit: fsop.MaxDirPage, Inodes: inodes >= likelyInodes, Settled: inodes == settledInodes}
 	reply, granted, err := callLeased(ctx, c, fsop.List, dir.Shard(), req, func(r *fsop.ListReply) fsop.Grant { return r.Grant })
 	if err != nil {
 		return Page{}, err
 	}
 	c.meta.keepInode(&fsop.Inode{Attr: reply.Dir}, granted)
 	for _, line := range reply.Entries {
-		if line.Inode != nil {
-			c.meta.keepInode(line.Inode, granted)
+		if line.Inode == nil {
+			continue
 		}
+		if inodes != allInodes {
+			c.scout.guessUnlessCached(line.Entry)
+		}
+		c.meta.keepInode(line.Inode, granted)
 	}
 	c.meta.keepPage(after, reply, granted.Lease(fsop.ListingKey(dir)))
 	return Page{Entries: reply.Entries, More: reply.More}, nil

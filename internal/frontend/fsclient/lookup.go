@@ -23,6 +23,7 @@ type Found struct {
 // Lookup returns what a name stands for. An absent name is no error. It does not know "." and "..".
 func (c *Client) Lookup(ctx context.Context, dir ident.Ino, name string) (Found, error) {
 	found, err := c.lookup(ctx, dir, name)
+	c.scout.guesses.confirm(found.Ino)
 	c.scout.approach(ctx, dir, found.Entry)
 	return found, err
 }

@@ -64,7 +64,7 @@ func (c *Client) bufferFrame(dir ident.Ino, name string, bytes uint64, wanted fu
 	}
 	var coming []*extent
 	for from := uint64(0); from < min(inode.Size, bytes); from += windowSize {
-		for len(coming) >= bufferingWindows || !c.data.inflow.hasRoom(c.data.windows.limit/2, c.clock.Now()) {
+		for len(coming) >= bufferingWindows || !c.data.inflow.HasRoom(c.data.windows.limit/2, c.clock.Now()) {
 			if len(coming) == 0 { // The link is full.
 				return
 			}

@@ -122,7 +122,7 @@ func (c *Client) statAhead(ctx context.Context, dir ident.Ino, l *listing, found
 		return
 	}
 	for after := fsop.Cookie(0); l.covers(after + 1); {
-		page, err := c.fetchPage(ctx, dir, after, allInodes)
+		page, err := c.fetchPage(ctx, dir, after, likelyInodes)
 		if err != nil || !page.More || len(page.Entries) == 0 {
 			return // the Stat that follows meets any error again
 		}

@@ -157,7 +157,7 @@ func (f *File) ExpectStream(ctx context.Context) {
 	f.readOnce.Store(true)
 	if packed, _ := f.client.cachedInode(f.ino); packed != nil {
 		inode := packed.unpack()
-		for from := uint64(0); from < min(inode.Size, chunk.Size) && f.client.data.inflow.hasRoom(f.client.data.windows.limit, f.client.clock.Now()); from += windowSize {
+		for from := uint64(0); from < min(inode.Size, chunk.Size) && f.client.data.inflow.HasRoom(f.client.data.windows.limit, f.client.clock.Now()); from += windowSize {
 			_, _ = f.client.want(ctx, &inode, from, min(from+windowSize, inode.Size), forAhead, nil) // the read meets any error again
 		}
 	}
@@ -201,7 +201,7 @@ func (f *File) readAhead(ctx context.Context, inode *fsop.Inode, offset, end uin
 	}
 	shareEnd := end + c.data.streamers.share(&f.stream, from-end, to-end, uint64(ahead), c.clock.Now())
 	for ; from < to; from = windowEnd(from) {
-		if linkIsFull := !c.data.inflow.hasRoom(fetching, c.clock.Now()); linkIsFull || from >= shareEnd {
+		if linkIsFull := !c.data.inflow.HasRoom(fetching, c.clock.Now()); linkIsFull || from >= shareEnd {
 			if f.stream.stoppedAt(from); linkIsFull || far {
 				f.loadAhead(ctx, inode, from, to)
 			}
@@ -251,5 +251,8 @@ func (f *File) Fill(ctx context.Context, buf []byte, offset uint64) ([]byte, err
 	f.stream.mu.Lock()
 	f.stream.paged = true
 	f.stream.mu.Unlock()
+	if f.stream.purposeOf(offset) == forTile {
+		f.client.scout.faulted(f.ino)
+	}
 	return f.View(ctx, buf, offset, nil)
 }

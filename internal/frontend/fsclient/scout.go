@@ -3,10 +3,12 @@ package fsclient
 import (
 	"cmp"
 	"context"
+	"math"
 	"path"
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,7 +18,8 @@ import (
 )
 
 // A first walk would wait a round trip for each folder and each small file. The scout sees where a program goes, and has sweeps
-// fetch the like of that side by side, under ordinary leases. A wrong guess costs only time. See journal/fetching-ahead.md.
+// fetch the like of that side by side, under ordinary leases. A wrong guess costs time, and guesses.go keeps that from
+// adding up for writers. See journal/fetching-ahead.md.
 //
 // A sweep spends only credit, which it earns from evidence about its own folder. So what is fetched in vain stays in
 // proportion to what programs have used, and to the round trip.
@@ -65,6 +68,11 @@ type scout struct {
 	forMount bool
 	// unused has what the sweeps have fetched and no program has touched. Its readers take no lock.
 	unused table[purchase]
+	// guesses has those of them, and of the inodes that came with listings, that a far client holds leases on.
+	guesses guesses
+	// libraries has those that a far mount has opened. loading says that the last of them has been mapped too.
+	libraries table[struct{}]
+	loading   atomic.Bool
 	// opens has the files that a far mount has lately opened, in case it goes on to map them.
 	opens table[opening]
 	// outputs has the folders in whose subfolders this client has changed names. Others probably write in the rest of those.
@@ -92,7 +100,8 @@ var libraryName = regexp.MustCompile(`\.so(\.\d+)*$`)
 
 func (s *scout) init(c *Client, forMount bool) {
 	s.client, s.forMount, s.unused.limit, s.opens.limit = c, forMount, c.meta.names.limit/4, c.meta.coldOpens.limit/4
-	s.outputs.limit = s.opens.limit
+	s.guesses.limit = math.MaxInt64 // mostGuesses bounds them.
+	s.outputs.limit, s.libraries.limit = s.opens.limit, s.opens.limit
 }
 
 // place is what the scout knows of a folder.
@@ -119,13 +128,17 @@ func (s *scout) learn(change func()) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := s.client.clock.Now()
-	if s.places == nil || now.Sub(s.began) > scoutMemory || len(s.places) > mostPlaces {
-		s.places, s.ready, s.began = map[ident.Ino]*place{}, nil, now
-		s.unused.clear()
+	if s.places == nil || s.client.clock.Now().Sub(s.began) > scoutMemory || len(s.places) > mostPlaces {
+		s.forget()
 	}
 	change()
 	s.advance()
+}
+
+// forget needs mu.
+func (s *scout) forget() {
+	s.places, s.ready, s.began = map[ident.Ino]*place{}, nil, s.client.clock.Now()
+	s.unused.clear()
 }
 
 // missed is told of a folder whose listing would have answered a call. A far client lists it at once, and waits a while for that.
@@ -204,7 +217,21 @@ func (s *scout) opened(dir ident.Ino, name string, file ident.Ino) {
 	}
 	s.opens.put(uint64(file), &entry[opening]{value: opening{dir, extension}, extra: uint32(len(name))})
 	if libraryName.MatchString(name) {
-		s.learn(func() { s.expectMapping(file, mostOfLibrary, true) })
+		most := uint64(farFile)
+		if s.loading.Swap(false) { // A loader maps each library before it opens the next.
+			most = mostOfLibrary
+		}
+		s.libraries.put(uint64(file), &entry[struct{}]{})
+		s.learn(func() { s.expectMapping(file, most, true) })
+	}
+}
+
+// faulted is told of each file that is mapped, or whose pages are filled out of order.
+func (s *scout) faulted(file ident.Ino) {
+	if s.libraries.get(uint64(file)) != nil {
+		s.libraries.remove(uint64(file))
+		s.loading.Store(true)
+		s.learn(func() { s.expectMapping(file, mostOfLibrary, false) })
 	}
 }
 
@@ -220,6 +247,7 @@ func (s *scout) nameIn(dir, file ident.Ino) string {
 
 // mapped is told of each file whose pages are leased.
 func (s *scout) mapped(file ident.Ino, missed bool) {
+	s.faulted(file)
 	if open := s.opens.get(uint64(file)); open != nil {
 		s.opens.remove(uint64(file))
 		s.learn(func() {
@@ -268,6 +296,7 @@ func (s *scout) repay(ino ident.Ino) {
 
 // enter notes a program's use of a folder.
 func (s *scout) enter(p *place) {
+	s.guesses.confirm(p.dir)
 	if s.repay(p.dir); p.entered {
 		return
 	}

@@ -17,7 +17,7 @@ const (
 	mostFlying, mostInbound = 256, 6 << 20
 	// farFile takes the place of smallFile for a far client.
 	farFile = 2 << 20
-	// A far mount fetches a library whole as it is opened, and any other file as it is mapped, up to these sizes.
+	// A far mount fetches a library, or any other file, whole as it is mapped, up to these sizes.
 	mostOfLibrary, mostOfMapping, cacheShareOfMapping = 64 << 20, 16 << 20, 4
 	// Going through so many cached entries costs one credit.
 	entriesPerCredit = 1024
@@ -150,7 +150,9 @@ func (s *scout) list(p *place, w *sweep) {
 		with = settledInodes
 	}
 	if p.asked = true; w != nil {
-		s.buy(w, p.dir, 1)
+		if s.buy(w, p.dir, 1); !p.entered {
+			s.guess(p.dir, true)
+		}
 	}
 	done := make(chan struct{})
 	if s.fly(0, func(ctx context.Context) func() {
@@ -220,6 +222,7 @@ func (s *scout) fetchFile(w *sweep, ino ident.Ino) {
 	packed, _ := c.cachedInode(ino)
 	if packed == nil {
 		w.credit--
+		s.guess(ino, false)
 		s.fly(0, func(ctx context.Context) func() {
 			_, held, _ := c.inode(ctx, fsop.InodeRequest{Ino: ino, Ahead: true})
 			return func() {

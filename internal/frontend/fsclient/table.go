@@ -128,6 +128,23 @@ func (t *table[V]) clear() {
 	t.bytes, t.count, t.hand = 0, 0, 0
 }
 
+// drain empties the table and returns its entries, if it has at least so many.
+func (t *table[V]) drain(least int) (all []*entry[V]) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.count < max(least, 1) {
+		return nil
+	}
+	buckets := *t.buckets.Swap(nil)
+	for i := range buckets {
+		for e := buckets[i].Load(); e != nil; e = e.next.Load() {
+			all = append(all, e)
+		}
+	}
+	t.bytes, t.count, t.hand = 0, 0, 0
+	return all
+}
+
 func (t *table[V]) unlink(e *entry[V]) {
 	if e == nil {
 		return

@@ -29,7 +29,10 @@ var RuleCheckSiteReplies = rule.Declare("bytes from a site cache are used only i
 // retryEvery spaces the tries of a cache that has failed. No program waits for those.
 const retryEvery = time.Second
 
-var errWrongBytes = errors.New("it sent bytes that fail their checksum")
+var (
+	errWrongBytes = errors.New("it sent bytes that fail their checksum")
+	errSlow       = errors.New("its disk or its network is slow")
+)
 
 // Client is the way into an office's site caches, which share the chunks by rendezvous hashing. A nil Client has none.
 type Client struct {
@@ -39,6 +42,7 @@ type Client struct {
 	clock    clock.Clock
 	log      *slog.Logger
 	sites    []*site
+	nodes    pace
 
 	epoch            atomic.Uint64 // of the table whose revocations wire has
 	hitBytes, misses atomic.Uint64
@@ -52,6 +56,22 @@ type site struct {
 	hash    uint64
 	failing atomic.Bool
 	triedAt atomic.Int64 // a clock.Instant, while it is failing
+	trying  atomic.Bool
+	pace    pace
+	// spell ends when the cache is found slow, which sends the reads that wait for it to the nodes.
+	spell atomic.Pointer[spell]
+}
+
+type spell struct {
+	context.Context //nolint:containedctx // It only carries the end.
+	end             context.CancelFunc
+}
+
+func (s *site) newSpell() {
+	ctx, end := context.WithCancel(context.Background())
+	if last := s.spell.Swap(&spell{ctx, end}); last != nil {
+		last.end()
+	}
 }
 
 // CheckAddrs refuses addresses that could never be a site cache's.
@@ -76,6 +96,7 @@ func NewClient(addrs []string, o wire.ClientOptions, router *route.Router, log *
 	c.watchdog = cache.NewSiteWatchdog(c.wire)
 	for _, addr := range addrs {
 		c.sites = append(c.sites, &site{addr: addr, hash: xxh3.HashString(addr)})
+		c.sites[len(c.sites)-1].newSpell()
 	}
 	return c
 }
@@ -124,9 +145,19 @@ func (c *Client) Expect(ctx context.Context, name chunk.Name, ref fsop.ChunkRef)
 	return chosen != nil
 }
 
-// Load returns once the chunk is in the cache where mounts look first.
+// Load returns once the chunk is on the disk of the cache where mounts look first.
 func (c *Client) Load(ctx context.Context, name chunk.Name, ref fsop.ChunkRef) error {
 	return c.load(ctx, c.best(name, true), &cache.SiteRequest{Name: name, Length: ref.Length, Fresh: ref.Fresh})
+}
+
+// Has reports whether a chunk that was loaded is still there.
+func (c *Client) Has(ctx context.Context, name chunk.Name, ref fsop.ChunkRef) (bool, error) {
+	at := c.best(name, true)
+	reply, _, err := cache.SiteHas.Call(ctx, c.wire, at.addr, &cache.SiteRequest{Name: name, Length: ref.Length})
+	if err != nil {
+		return false, fmt.Errorf("the site cache at %s: %w", at.addr, err)
+	}
+	return reply.Has, nil
 }
 
 func (c *Client) load(ctx context.Context, at *site, req *cache.SiteRequest) error {
@@ -174,14 +205,18 @@ func (c *Client) best(name chunk.Name, evenIfFailing bool) (best *site) {
 
 // retry repeats a read at a failing cache in the background, if that is due.
 func (c *Client) retry(at *site, req *cache.SiteRequest) {
-	now, tried := c.clock.Now(), at.triedAt.Load()
-	if now.Sub(clock.Instant(tried)) < retryEvery || !at.triedAt.CompareAndSwap(tried, int64(now)) {
+	now := c.clock.Now()
+	if now.Sub(clock.Instant(at.triedAt.Load())) < retryEvery || at.trying.Swap(true) {
 		return
 	}
+	at.triedAt.Store(int64(now))
 	c.closeMu.Lock()
 	defer c.closeMu.Unlock()
 	if !c.closed {
-		c.retrying.Go(func() { c.readFrom(context.Background(), at, req, nil) })
+		c.retrying.Go(func() {
+			defer at.trying.Store(false)
+			c.readFrom(context.Background(), at, req, nil)
+		})
 	}
 }
 
@@ -191,18 +226,39 @@ func (c *Client) noteRevoked() {
 	}
 }
 
-func (c *Client) readFrom(ctx context.Context, at *site, req *cache.SiteRequest, lent *wire.Lent) (data []byte) {
-	c.noteRevoked()
-	err := c.watchdog.Call(ctx, at.addr, func(ctx context.Context) error {
+// ask returns no data if the cache is still fetching it.
+func (c *Client) ask(ctx context.Context, at *site, req *cache.SiteRequest, lent *wire.Lent) (data []byte, err error) {
+	size := int(req.To - req.From)
+	queued, began := at.pace.begin(size), c.clock.Now()
+	defer at.pace.end(size)
+	err = c.watchdog.Call(ctx, at.addr, func(ctx context.Context) error {
 		reply, payload, err := cache.SiteRead.Borrow(ctx, c.wire, at.addr, req, lent)
-		if err != nil {
+		if err != nil || reply.Coming {
 			return err
-		} else if len(payload) != int(req.To-req.From) || sumOf(req, payload) != reply.Sum && RuleCheckSiteReplies.Kept() {
+		} else if len(payload) != size || sumOf(req, payload) != reply.Sum && RuleCheckSiteReplies.Kept() {
 			return errWrongBytes
 		}
+		now := c.clock.Now()
+		at.pace.note(queued, now.Sub(began)-reply.Waited, now)
 		data = payload
 		return nil
 	})
+	return data, err
+}
+
+func (c *Client) readFrom(ctx context.Context, at *site, req *cache.SiteRequest, lent *wire.Lent) (data []byte) {
+	c.noteRevoked()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(at.spell.Load(), cancel)()
+	var err error
+	for data == nil && err == nil {
+		data, err = c.ask(ctx, at, req, lent)
+	}
+	if err == nil && c.isSlow(at) {
+		err = errSlow
+		defer at.newSpell()
+	}
 	switch {
 	case err == nil:
 		if at.failing.Swap(false) {

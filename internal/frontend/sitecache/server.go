@@ -68,11 +68,13 @@ func NewServer(o Options) (*Server, error) {
 	s.router = route.NewRouter(route.Options{Client: s.client, Seeds: o.Addrs, Random: o.Random, Log: o.Log})
 	s.router.PreconnectAsClient(func(string) {})
 	s.door = newDoor(&o, s.router, s.client)
-	s.store = newStore(diskcache.Open(o.Disk, o.Log), cache.NewReader(cache.ReaderOptions{Router: s.router, Client: s.client, Random: o.Random}))
+	nodes := cache.NewReader(cache.ReaderOptions{Router: s.router, Client: s.client, Random: o.Random, Far: func() bool { return true }})
+	s.store = newStore(diskcache.Open(o.Disk, o.Log), nodes, o.Clock)
 	s.server.Confine(s.door.isIn)
 	cache.AnswerPings(s.server)
 	cache.SiteRead.Handle(s.server, s.read)
 	cache.SiteLoad.Handle(s.server, s.load)
+	cache.SiteHas.Handle(s.server, s.has)
 	return s, nil
 }
 
@@ -83,6 +85,9 @@ func (s *Server) Serve(listener net.Listener) error { return s.server.Serve(list
 func (s *Server) Check(ctx context.Context) error {
 	return s.door.ask(ctx, &cache.SiteCaller{Serial: s.client.Serial(), Project: s.door.project})
 }
+
+// DiskTrouble returns why the disk has not taken the latest piece, or nil.
+func (s *Server) DiskTrouble() error { return s.store.disk.Trouble() }
 
 // Close ends all calls, and finishes the writes to the disk.
 func (s *Server) Close() {
@@ -114,27 +119,43 @@ func (s *Server) read(ctx context.Context, _ creds.Identity, req *cache.SiteRequ
 	if req.From >= req.To || req.To > req.Length || req.From%diskcache.BlockSize != 0 || req.To%diskcache.BlockSize != 0 && req.To != req.Length {
 		return nil, nil, wire.Errorf(wire.Invalid, "bytes %d to %d are no range of blocks of %v", req.From, req.To, req.Name)
 	}
+	began := s.store.clock.Now()
 	if err := s.admit(ctx, req); err != nil {
 		return nil, nil, err
 	}
+	reply := &cache.SiteReply{Waited: s.store.clock.Now().Sub(began)}
 	size := int64(req.To - req.From)
 	if err := s.reading.Acquire(ctx, size); err != nil {
 		return nil, nil, err
 	}
 	defer s.reading.Release(size)
-	data, err := s.store.read(ctx, req)
+	data, err := s.store.read(ctx, req, reply)
 	if err != nil {
 		return nil, nil, err
 	}
-	s.servedBytes.Add(uint64(size))
-	return &cache.SiteReply{Sum: sumOf(req, data)}, [][]byte{data}, nil
+	s.servedBytes.Add(uint64(len(data)))
+	reply.Sum = sumOf(req, data)
+	return reply, [][]byte{data}, nil
 }
 
 func (s *Server) load(ctx context.Context, _ creds.Identity, req *cache.SiteRequest, _ []byte) (*wire.Empty, [][]byte, error) {
 	if err := s.admit(ctx, req); err != nil {
 		return nil, nil, err
 	}
-	return nil, nil, s.store.load(ctx, req)
+	switch {
+	case !req.Guess:
+		return nil, nil, s.store.load(ctx, req)
+	case s.store.disk.HasSomeOf(req.Name):
+		return nil, nil, nil
+	}
+	return nil, nil, s.store.guess(ctx, req)
+}
+
+func (s *Server) has(ctx context.Context, _ creds.Identity, req *cache.SiteRequest, _ []byte) (*cache.SiteHolding, [][]byte, error) {
+	if err := s.admit(ctx, req); err != nil {
+		return nil, nil, err
+	}
+	return &cache.SiteHolding{Has: s.store.disk.HasSomeOf(req.Name)}, nil, nil
 }
 
 func sumOf(req *cache.SiteRequest, data []byte) uint64 {

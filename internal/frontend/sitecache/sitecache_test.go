@@ -48,9 +48,10 @@ func check(err error) {
 // office is a cluster, a client beside it, and whatever the test puts at a distance.
 type office struct {
 	*testing.T
-	ctx     context.Context //nolint:containedctx // the test's
-	cluster *simcluster.Cluster
-	farm    *fsclient.Client
+	ctx        context.Context //nolint:containedctx // the test's
+	cluster    *simcluster.Cluster
+	farm       *fsclient.Client
+	cacheBytes int64 // of the next cache's disk
 }
 
 func inOffice(t *testing.T, run func(o office)) {
@@ -59,7 +60,7 @@ func inOffice(t *testing.T, run func(o office)) {
 		t.Cleanup(cancel)
 		cluster := must(simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: 3, Shards: 4, CacheBytes: 128 << 20, JournalBytes: 512 << 20}))
 		t.Cleanup(cluster.Close)
-		run(office{t, ctx, cluster, must(cluster.Client(ctx, "farm", "a"))})
+		run(office{t, ctx, cluster, must(cluster.Client(ctx, "farm", "a")), 1 << 30})
 	})
 }
 
@@ -75,7 +76,7 @@ func addrOf(name string) string { return name + ":7460" }
 
 func (o office) serveAs(credential *creds.Credential, name, folder string) *sitecache.Server {
 	server := must(sitecache.NewServer(sitecache.Options{
-		Addrs: o.cluster.Addrs(), Credential: credential, Disk: diskcache.Options{Folder: folder, Bytes: 1 << 30},
+		Addrs: o.cluster.Addrs(), Credential: credential, Disk: diskcache.Options{Folder: folder, Bytes: o.cacheBytes},
 		Network: o.host(name), Clock: o.cluster.Clock(name), Random: ident.SeededRandom(1),
 	}))
 	listener := must(o.host(name).Listen(addrOf(name)))

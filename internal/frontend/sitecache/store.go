@@ -2,12 +2,15 @@ package sitecache
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/stall"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
@@ -18,18 +21,23 @@ const (
 	// pieceSize is the aligned part of a chunk that crosses the link as one.
 	pieceSize    = 256 << 10
 	fetchTimeout = 30 * time.Second
-	// These bound the bytes on their way, for readers that wait and for none. A reader may have to wait behind the latter.
-	mostForReaders, mostAhead = 256 << 20, 24 << 20
+	// mostComing bounds the bytes on their way. Nothing is fetched ahead beyond mostAhead of them, or on a thin link far fewer.
+	mostComing, mostAhead = 256 << 20, 24 << 20
+	// answerWithin is well within a reader's patience.
+	answerWithin = time.Second
 	// The last pieces stay in memory. That is more than the disk's queue holds, so none is missed on its way there.
 	recentBytes = 64 << 20
 )
 
 // store has the cache's chunks, and fetches each missing piece once, however many want it.
 type store struct {
-	disk              *diskcache.Cache
-	nodes             *cache.Reader
-	forReaders, ahead *semaphore.Weighted
-	fetchedBytes      atomic.Uint64
+	disk            *diskcache.Cache
+	nodes           *cache.Reader
+	clock           clock.Clock
+	room, aheadTurn *semaphore.Weighted
+	inflow          cache.Inflow
+	landed          chan struct{} // wakes whoever has the turn
+	fetchedBytes    atomic.Uint64
 
 	life    context.Context //nolint:containedctx // the store's lifetime
 	stop    context.CancelFunc
@@ -57,9 +65,10 @@ type piece struct {
 	err  error
 }
 
-func newStore(disk *diskcache.Cache, nodes *cache.Reader) *store {
+func newStore(disk *diskcache.Cache, nodes *cache.Reader, clock clock.Clock) *store {
 	s := &store{
-		disk: disk, nodes: nodes, forReaders: semaphore.NewWeighted(mostForReaders), ahead: semaphore.NewWeighted(mostAhead),
+		disk: disk, nodes: nodes, clock: clock, room: semaphore.NewWeighted(mostComing), aheadTurn: semaphore.NewWeighted(1),
+		landed: make(chan struct{}, 1),
 		pieces: map[pieceID]*piece{}, loading: map[chunk.Name]bool{},
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
@@ -81,27 +90,59 @@ func piecesOf(req *cache.SiteRequest, of diskcache.Range) (ids []pieceID) {
 	return ids
 }
 
-func (s *store) read(ctx context.Context, req *cache.SiteRequest) ([]byte, error) {
+// read leaves what it has begun to fetch on its way if it returns no data.
+func (s *store) read(ctx context.Context, req *cache.SiteRequest, reply *cache.SiteReply) ([]byte, error) {
 	want, seenBefore := diskcache.Range{From: int(req.From), To: int(req.To)}, s.disk.HasSomeOf(req.Name)
 	data, lacking := s.disk.Read(req.Name, want)
-	coming, err := s.startAll(ctx, piecesOf(req, lacking), req.Fresh, s.forReaders)
-	if err != nil {
-		return nil, err
+	var coming []*piece
+	for _, id := range piecesOf(req, lacking) {
+		p, err := s.start(ctx, id, req.Fresh, true)
+		if err != nil {
+			return nil, err
+		}
+		coming = append(coming, p)
 	}
 	if seenBefore && len(coming) > 0 { // The rest of a chunk takes less time than one more miss.
 		s.loadInBackground(*req)
 	}
-	if data == nil {
+	began := s.clock.Now()
+	if arrived, err := s.awaitAWhile(ctx, coming); !arrived {
+		reply.Coming = true
+		return nil, err
+	}
+	if reply.Waited += s.clock.Now().Sub(began); data == nil {
 		data = make([]byte, want.Len())
 	}
 	for _, p := range coming {
-		if err := p.await(ctx); err != nil {
-			return nil, err
-		}
 		from := max(p.From, want.From)
 		copy(data[from-want.From:], p.data[from-p.From:])
 	}
 	return data, nil
+}
+
+// awaitAWhile returns early if the pieces are slow to come while others arrive. If nothing does, the reader's patience runs out.
+func (s *store) awaitAWhile(ctx context.Context, coming []*piece) (arrived bool, _ error) {
+	if len(coming) == 0 {
+		return true, nil
+	}
+	fetched, tick := s.fetchedBytes.Load(), time.NewTicker(answerWithin)
+	defer tick.Stop()
+	for len(coming) > 0 {
+		select {
+		case <-coming[0].done:
+			if err := coming[0].err; err != nil {
+				return false, err
+			}
+			coming = coming[1:]
+		case <-tick.C:
+			if s.fetchedBytes.Load() != fetched {
+				return false, nil
+			}
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		}
+	}
+	return true, nil
 }
 
 // loadInBackground does nothing while the link is busy with such work.
@@ -111,40 +152,70 @@ func (s *store) loadInBackground(req cache.SiteRequest) {
 	if s.loading[req.Name] || len(s.loading) >= mostAhead/chunk.Size {
 		return
 	}
-	s.loading[req.Name], req.Guess = true, false
+	s.loading[req.Name] = true
 	s.running.Go(func() {
-		_ = s.load(s.life, &req) // A reader meets any error again.
+		_ = s.guess(s.life, &req) // A reader meets any error again.
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.loading, req.Name)
 	})
 }
 
-// load fetches the pieces that the disk lacks, or has damaged.
+// guess fetches the pieces that the disk lacks, and waits for none.
+func (s *store) guess(ctx context.Context, req *cache.SiteRequest) error {
+	_, err := s.startAhead(ctx, req, true)
+	return err
+}
+
+// load returns once the disk has all of a chunk.
 func (s *store) load(ctx context.Context, req *cache.SiteRequest) error {
-	if req.Guess && s.disk.HasSomeOf(req.Name) {
-		return nil
-	}
-	var coming []*piece
-	for _, id := range piecesOf(req, diskcache.Range{To: int(req.Length)}) {
-		p, err := s.start(ctx, id, req.Fresh, s.ahead, true)
-		if err != nil {
-			return err
-		} else if p != nil {
-			coming = append(coming, p)
+	coming, err := s.startAhead(ctx, req, false)
+	for i := 0; i < len(coming) && err == nil; i++ {
+		if err = coming[i].await(ctx); err == nil {
+			err = s.write(ctx, coming[i])
 		}
 	}
-	for _, p := range coming {
-		if err := p.await(ctx); err != nil {
-			return err
-		}
+	return err
+}
+
+func (s *store) write(ctx context.Context, p *piece) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, fetchTimeout, stall.ErrStalled)
+	defer cancel()
+	if err := s.disk.Write(ctx, p.name, p.From, p.data); err != nil {
+		return wire.Errorf(wire.Failed, "it cannot keep anything in %q: %v", s.disk.Folder, err)
 	}
 	return nil
 }
 
-func (s *store) startAll(ctx context.Context, ids []pieceID, fresh bool, room *semaphore.Weighted) (coming []*piece, _ error) {
-	for _, id := range ids {
-		p, err := s.start(ctx, id, fresh, room, false)
+// startAhead starts the pieces that the disk lacks or has damaged, as fast as the link takes them. Chunks go in turn.
+func (s *store) startAhead(ctx context.Context, req *cache.SiteRequest, keep bool) (coming []*piece, _ error) {
+	lacking := slices.DeleteFunc(piecesOf(req, diskcache.Range{To: int(req.Length)}), s.isOnDisk)
+	if len(lacking) == 0 {
+		return nil, nil
+	}
+	if !req.Fresh && !s.hasRoom() { // The wait for the bucket then passes meanwhile.
+		s.running.Go(func() {
+			ctx, cancel := context.WithTimeout(s.life, fetchTimeout)
+			defer cancel()
+			_ = s.nodes.Load(ctx, req.Name, fetchTimeout) // The fetch meets any error again.
+		})
+	}
+	if err := s.aheadTurn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.aheadTurn.Release(1)
+	for _, id := range lacking {
+		for !s.hasRoom() {
+			select {
+			case <-s.landed:
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			}
+		}
+		if s.disk.HasSomeOf(id.name) && s.isOnDisk(id) { // A reader has fetched it meanwhile.
+			continue
+		}
+		p, err := s.start(ctx, id, req.Fresh, keep)
 		if err != nil {
 			return nil, err
 		}
@@ -153,33 +224,35 @@ func (s *store) startAll(ctx context.Context, ids []pieceID, fresh bool, room *s
 	return coming, nil
 }
 
-// start returns a piece that is on its way or in memory, once there is room to fetch it. With unlessOnDisk it may return nil.
-func (s *store) start(ctx context.Context, id pieceID, fresh bool, room *semaphore.Weighted, unlessOnDisk bool) (*piece, error) {
-	if err := room.Acquire(ctx, id.weight()); err != nil {
+func (s *store) hasRoom() bool { return s.inflow.HasRoom(mostAhead, s.clock.Now()) }
+
+func (s *store) isOnDisk(id pieceID) bool {
+	_, lacking := s.disk.Read(id.name, id.Range)
+	return lacking.Len() == 0
+}
+
+// start returns a piece that is on its way or in memory, once there is room to fetch it. Without keep, the caller writes it to the disk.
+func (s *store) start(ctx context.Context, id pieceID, fresh, keep bool) (*piece, error) {
+	if err := s.room.Acquire(ctx, id.weight()); err != nil {
 		return nil, err
-	}
-	if unlessOnDisk { // This comes after the wait, in which a reader may have fetched it.
-		if _, lacking := s.disk.Read(id.name, id.Range); lacking.Len() == 0 {
-			room.Release(id.weight())
-			return nil, nil
-		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := s.pieces[id]; p != nil {
-		room.Release(id.weight())
+		s.room.Release(id.weight())
 		return p, nil
 	}
 	p := &piece{pieceID: id, done: make(chan struct{})}
 	s.pieces[id] = p
+	s.inflow.Begin(id.Len())
 	s.running.Go(func() {
-		defer room.Release(id.weight())
-		s.fetch(p, fresh)
+		defer s.room.Release(id.weight())
+		s.fetch(p, fresh, keep)
 	})
 	return p, nil
 }
 
-func (s *store) fetch(p *piece, fresh bool) {
+func (s *store) fetch(p *piece, fresh, keep bool) {
 	ctx, cancel := context.WithTimeout(s.life, fetchTimeout)
 	defer cancel()
 	if fresh {
@@ -191,6 +264,11 @@ func (s *store) fetch(p *piece, fresh bool) {
 	if p.err == nil && len(p.data) != p.Len() {
 		p.err = wire.Errorf(wire.Corrupt, "got %d bytes of %v in place of %d", len(p.data), p.name, p.Len())
 	}
+	s.inflow.End(p.Len(), len(p.data), s.clock.Now())
+	select {
+	case s.landed <- struct{}{}:
+	default:
+	}
 	if p.err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -199,8 +277,9 @@ func (s *store) fetch(p *piece, fresh bool) {
 		return
 	}
 	s.fetchedBytes.Add(uint64(p.Len()))
-	close(p.done)
-	s.disk.Keep(p.name, p.From, p.data)
+	if close(p.done); keep {
+		s.disk.Keep(p.name, p.From, p.data)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.recent, s.weight = append(s.recent, p.pieceID), s.weight+p.weight(); s.weight > recentBytes; s.recent = s.recent[1:] {

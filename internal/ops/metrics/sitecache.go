@@ -15,6 +15,9 @@ func (e *Endpoint) WatchSiteCache(server *sitecache.Server) {
 		if err := server.Check(ctx); err != nil {
 			return fmt.Errorf("the cluster does not say whom this cache may serve, so mounts pass it by: %w", err)
 		}
+		if err := server.DiskTrouble(); err != nil {
+			return fmt.Errorf("this cache keeps nothing that it fetches: %w", err)
+		}
 		return nil
 	}
 	e.check.Store(&check)

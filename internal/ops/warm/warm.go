@@ -60,8 +60,9 @@ type warmer struct {
 	group    *errgroup.Group
 	folders  sync.Map // from a path to its *folder
 
-	mu       sync.Mutex // guards progress
+	mu       sync.Mutex // guards progress and atSite
 	progress Progress
+	atSite   []siteChunk
 }
 
 // Trees has the cache nodes fetch every file under the paths, which start at the root. It follows no symbolic link, and
@@ -108,10 +109,18 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	}
 	slices.SortFunc(tops, byAge)
 	tops = slices.CompactFunc(tops, func(a, b item) bool { return byAge(a, b) == 0 })
+	err := w.run(ctx, func(ctx context.Context) error { return w.visitAll(ctx, "/", tops) })
+	if err == nil {
+		err = w.checkSites(ctx)
+	}
+	return w.progress, cmp.Or(err, errors.Join(failures...))
+}
+
+// run returns once the work, and all that it has added to the group, has ended.
+func (w *warmer) run(ctx context.Context, work func(context.Context) error) error {
 	w.group, ctx = errgroup.WithContext(ctx)
-	w.group.Go(func() error { return w.visitAll(ctx, "/", tops) })
-	err := cmp.Or(w.group.Wait(), errors.Join(failures...))
-	return w.progress, err
+	w.group.Go(func() error { return work(ctx) })
+	return w.group.Wait()
 }
 
 func byAge(a, b item) int {
@@ -270,7 +279,11 @@ func (w *warmer) fetch(ctx context.Context, name string, ino ident.Ino, ref fsop
 			_, err = w.readers[i].Read(ctx, wanted, 0, 1)
 		}
 		if err == nil {
-			w.update(func(p *Progress) { p.LoadedBytes += int64(ref.Length) })
+			w.update(func(p *Progress) {
+				if p.LoadedBytes += int64(ref.Length); w.Via != nil && ref.Length > 0 {
+					w.atSite = append(w.atSite, siteChunk{name, wanted, ref})
+				}
+			})
 		}
 		return w.tolerate(name, err)
 	})

@@ -35,6 +35,8 @@ type ReaderOptions struct {
 	Random *rand.Rand // safe for concurrent use
 	// Keep has each read wait until its node has cached the whole chunk, however far behind its disk is.
 	Keep bool
+	// Far, if set, reports whether the nodes are at the other end of a long link.
+	Far func() bool
 }
 
 // Reader is a client's way into the cache. It needs no closing: its pings end with the wire.Client.
@@ -50,7 +52,9 @@ type Reader struct {
 
 // NewReader makes a Reader.
 func NewReader(options ReaderOptions) *Reader {
-	return &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client, options.Router)}
+	r := &Reader{options: options, placements: placements{router: options.Router}, watchdog: newWatchdog(context.Background(), options.Client, options.Router)}
+	r.watchdog.far = options.Far
+	return r
 }
 
 // Read returns bytes of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -10,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple SiteCaller SiteRequest SiteReply
+//msgp:vartuple SiteCaller SiteRequest SiteReply SiteHolding
 //msgp:ignore SiteWatchdog
 
 var (
@@ -18,8 +19,10 @@ var (
 	MayServe = wire.Method[SiteCaller, wire.Empty]{ID: 656, Name: "may-serve", Role: creds.ReadOnly, Confined: wire.ByHandler}
 	// SiteRead goes to a site cache, and returns a range of a chunk as its payload.
 	SiteRead = wire.Method[SiteRequest, SiteReply]{ID: 657, Name: "site-read", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk}
-	// SiteLoad returns once a site cache has all of a chunk.
+	// SiteLoad returns once a site cache has all of a chunk on its disk, unless that is a guess.
 	SiteLoad = wire.Method[SiteRequest, wire.Empty]{ID: 658, Name: "site-load", Role: creds.ReadOnly, Confined: wire.ByInodes, Lane: wire.Bulk}
+	// SiteHas asks whether a chunk that was loaded has not been evicted since.
+	SiteHas = wire.Method[SiteRequest, SiteHolding]{ID: 761, Name: "site-has", Role: creds.ReadOnly, Confined: wire.ByInodes}
 )
 
 // SiteCaller is a client of a site cache, and the inode that it wants or zero.
@@ -41,8 +44,17 @@ type SiteRequest struct {
 	Guess bool
 }
 
-// SiteReply has the checksum of its payload, which also covers the address.
-type SiteReply struct{ Sum uint64 }
+// SiteReply answers SiteRead.
+type SiteReply struct {
+	Sum uint64 // of the payload and its address
+	// Waited is the time that the cache has spent waiting for the nodes, which a reader would have spent too.
+	Waited time.Duration
+	// Coming says that there is no payload yet, since the link is busy. The reader asks again.
+	Coming bool
+}
+
+// SiteHolding answers SiteHas.
+type SiteHolding struct{ Has bool }
 
 // AnswerSiteCaches has a node answer MayServe.
 func AnswerSiteCaches(server *wire.Server) {

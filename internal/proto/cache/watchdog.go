@@ -21,6 +21,9 @@ const (
 	slowPingThreshold = 150 * time.Millisecond
 	callTimeout       = 3 * time.Second
 
+	// farSilence is added on a long link, where a queue or a lost packet silences a sound node for several round trips.
+	farSilence = 1500 * time.Millisecond
+
 	pingTimeout  = 5 * time.Second
 	watchedNodes = 4096
 )
@@ -32,6 +35,7 @@ type watchdog struct {
 	client   *wire.Client
 	router   *route.Router // is nil for site caches, which are in no table
 	suspects atomic.Int32
+	far      func() bool // or nil
 
 	mu    sync.Mutex // guards nodes and their fields
 	nodes map[string]*watched
@@ -60,8 +64,12 @@ func (w *watchdog) callIn(ctx context.Context, addr string, lane wire.Lane, stre
 	watching := time.AfterFunc(pingAfter, func() {
 		ctx, cancel := w.client.WithPatience(ctx, addr, lane, callTimeout*time.Duration(stretch))
 		defer cancel()
+		silence := slowPingThreshold * time.Duration(stretch)
+		if w.far != nil && w.far() {
+			silence += farSilence
+		}
 		for was := w.inService(addr); ctx.Err() == nil; {
-			if was && !w.inService(addr) || w.silent(ctx, addr, slowPingThreshold*time.Duration(stretch)) {
+			if was && !w.inService(addr) || w.silent(ctx, addr, silence) {
 				giveUp(wire.Errorf(wire.Unreachable, "cache node %s does not answer", addr))
 			}
 			_ = clock.Sleep(ctx, pingEvery) // the loop sees ctx end

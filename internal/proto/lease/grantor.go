@@ -131,6 +131,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 	reachMethod.Handle(opts.Server, g.serveReach)
 	restMethod.Handle(opts.Server, g.serveRest)
 	leaveMethod.Handle(opts.Server, g.serveLeave)
+	giveBackMethod.Handle(opts.Server, g.serveGiveBack)
 	attendanceMethod.Handle(opts.Server, g.serveAttendance)
 	if g.nodes != nil {
 		g.running.Go(func() { g.shareAttendance(opts.Attending) })

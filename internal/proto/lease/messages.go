@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest renewals renewed revocationBatch outcomes attendance
+//msgp:vartuple pollRequest pollReply revocation confirmation renewRequest renewReply move leaveRequest giveBackRequest renewals renewed revocationBatch outcomes attendance
 //msgp:limit arrays:262144
 
 var (
@@ -21,6 +21,8 @@ var (
 	confirmMethod = wire.Method[pollRequest, wire.Empty]{ID: 301, Name: "lease-confirm", Role: creds.ReadOnly, Confined: wire.NoFiles, Inline: true}
 	renewMethod   = wire.Method[renewRequest, renewReply]{ID: 302, Name: "lease-renew", Role: creds.ReadOnly, Confined: wire.NoFiles, Inline: true}
 	leaveMethod   = wire.Method[leaveRequest, wire.Empty]{ID: 303, Name: "lease-leave", Role: creds.ReadOnly, Confined: wire.NoFiles}
+	// giveBackMethod has some of the sender's own leases revoked.
+	giveBackMethod = wire.Method[giveBackRequest, wire.Empty]{ID: 760, Name: "lease-give-back", Role: creds.ReadOnly, Confined: wire.NoFiles, Lingers: true}
 	// restMethod says that a holder stops polling.
 	restMethod = wire.Method[leaveRequest, wire.Empty]{ID: 234, Name: "lease-rest", Role: creds.ReadOnly, Confined: wire.NoFiles}
 	// relayMethod takes one holder's heartbeats for many nodes, and renewManyMethod many holders' for one.
@@ -148,6 +150,11 @@ type move struct {
 
 type leaveRequest struct {
 	Holder ident.Client
+}
+
+type giveBackRequest struct {
+	Holder   ident.Client
+	Unwanted []fsop.Key `confine:"own"`
 }
 
 // digestWith extends a digest by one term. Terms are random, so a weak mix will do.

@@ -300,6 +300,90 @@ func (z *contactIDs) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *giveBackRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Holder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holder")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unwanted)))
+	for za0001 := range z.Unwanted {
+		o, err = z.Unwanted[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unwanted", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *giveBackRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Holder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unwanted")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unwanted) >= int(zb0002) {
+			z.Unwanted = (z.Unwanted)[:zb0002]
+		} else {
+			z.Unwanted = make([]fsop.Key, zb0002)
+		}
+		for za0001 := range z.Unwanted {
+			bts, err = z.Unwanted[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unwanted", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *giveBackRequest) Msgsize() (s int) {
+	s = 1 + z.Holder.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Unwanted {
+		s += z.Unwanted[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z grantorID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))

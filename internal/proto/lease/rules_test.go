@@ -6,6 +6,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // schedules has, for each rule, a run that reports whether a reader's cache answered with an outdated version.
@@ -74,6 +75,17 @@ var schedules = map[*rule.Rule]func(w *world, o *owner, r *reader) (stale bool){
 		next := w.node("n1")
 		w.Net.Partition([]string{r.name}, []string{"n1"})
 		o.handOff(next).change(testKey(1))
+		return r.stale(testKey(1))
+	},
+	RuleKeepRegranted: func(w *world, o *owner, _ *reader) bool {
+		r := w.reader("slow", &kernel{delay: func(fsop.Key) time.Duration { return time.Second }})
+		r.fetch(o, testKey(1))
+		r.Hint(testShard, o.node.Addr)
+		go r.GiveBack(w.Context(), []fsop.Key{testKey(1)})
+		time.Sleep(time.Second / 2)
+		r.fetch(o, testKey(1))
+		r.keepHitting(testKey(1), time.Second)
+		o.change(testKey(1))
 		return r.stale(testKey(1))
 	},
 	RuleForwarderVouches: staleAfterForwarderIsCutOff,

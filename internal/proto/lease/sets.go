@@ -129,6 +129,21 @@ func (h *holderSets) take(key fsop.Key) slotSet {
 	return set
 }
 
+// remove takes one holder out of a key's.
+func (h *holderSets) remove(key fsop.Key, holder slot) {
+	switch set := h.peek(key); {
+	case !set.has(holder):
+	case set.count() == 1:
+		h.take(key)
+	case len(set.bits) > 0:
+		h.touch(key)
+		set.bits[holder/64] &^= 1 << (holder % 64)
+	default:
+		h.touch(key)
+		h.shared[key].few = slices.DeleteFunc(set.few, func(other slot) bool { return other == holder })
+	}
+}
+
 // old returns up to count keys that were granted long ago: the oldest of a sample.
 func (h *holderSets) old(count int) []fsop.Key {
 	type candidate struct {
@@ -166,6 +181,10 @@ func (s *slotSet) count() int {
 		count += bits.OnesCount64(word)
 	}
 	return count
+}
+
+func (s *slotSet) has(holder slot) bool {
+	return slices.Contains(s.few, holder) || int(holder/64) < len(s.bits) && s.bits[holder/64]&(1<<(holder%64)) != 0
 }
 
 func (s *slotSet) add(holder slot) {

@@ -1,4 +1,4 @@
-package fsclient
+package cache
 
 import (
 	"math"
@@ -15,31 +15,32 @@ const (
 	leastInflow = 4 << 20
 )
 
-// inflow bounds the read-ahead of all of a client's files by what its link has lately delivered. Where the link has room,
+// Inflow bounds the read-ahead of all of a client's files by what its link has lately delivered. Where the link has room,
 // the bound doubles with each round trip. Where it is full, the queue stays at inflowTime, however many clients share it.
-type inflow struct {
+type Inflow struct {
 	mu      sync.Mutex
 	coming  int64   // bytes
 	arrived float64 // bytes, which fade by 1/e in each inflowTime
 	at      clock.Instant
 }
 
-func (f *inflow) begin(bytes int) {
+// Begin precedes a fetch.
+func (f *Inflow) Begin(bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.coming += int64(bytes)
 }
 
-// end follows the fetch of so many bytes, of which some have arrived.
-func (f *inflow) end(bytes, arrived int, now clock.Instant) {
+// End follows the fetch of so many bytes, of which some have arrived.
+func (f *Inflow) End(bytes, arrived int, now clock.Instant) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.fade(now)
 	f.coming, f.arrived = f.coming-int64(bytes), f.arrived+float64(arrived)
 }
 
-// hasRoom reports whether more may be read ahead. limit is the most that the cache can spare.
-func (f *inflow) hasRoom(limit int64, now clock.Instant) bool {
+// HasRoom reports whether more may be read ahead. limit is the most that the cache can spare.
+func (f *Inflow) HasRoom(limit int64, now clock.Instant) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.fade(now)
@@ -47,7 +48,7 @@ func (f *inflow) hasRoom(limit int64, now clock.Instant) bool {
 }
 
 // fade needs mu.
-func (f *inflow) fade(now clock.Instant) {
+func (f *Inflow) fade(now clock.Instant) {
 	if now > f.at {
 		f.arrived, f.at = f.arrived*math.Exp(-float64(now.Sub(f.at))/float64(inflowTime)), now
 	}
