@@ -83,19 +83,19 @@ func TestASlowCacheIsPassedByOnlyWhileTheNodesAreQuicker(t *testing.T) {
 func TestAFarReaderWaitsOutAQueueOnItsLink(t *testing.T) {
 	t.Parallel()
 	inOffice(t, func(o office) {
-		first, second := o.write(ident.Root, "first", 10_000), o.write(ident.Root, "second", 10_000)
+		texture := o.write(ident.Root, "texture", 3<<20)
 		time.Sleep(time.Minute)
-		c := o.workstation("desk")
-		o.read(c, first)
+		open := o.workstation("desk").Open(texture.ino)
+		defer open.Close()
+		must(open.Read(o.ctx, make([]byte, 100), 1<<20))
 		time.Sleep(2 * time.Second)
-		_, _, err := c.Stat(o.ctx, second.ino)
-		check(err)
 		const queue = 400 * time.Millisecond
 		for i := range 3 {
 			o.cluster.Net.SetLinkDelay(string(simcluster.Name(i)), "desk", queue, queue)
 		}
-		if took := o.timeRead(c, second); took > 3*(queue+oneWay)+oneWay { // It may have to connect.
-			o.Errorf("the read took %v, so it has been given up and sent again", took)
+		began := time.Now()
+		if must(open.Read(o.ctx, make([]byte, 100), 2<<20)); time.Since(began) > queue+2*oneWay {
+			o.Errorf("the read took %v, so it has been given up and sent again", time.Since(began))
 		}
 	})
 }
