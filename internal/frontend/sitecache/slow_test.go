@@ -87,14 +87,14 @@ func TestAFarReaderWaitsOutAQueueOnItsLink(t *testing.T) {
 		time.Sleep(time.Minute)
 		open := o.workstation("desk").Open(texture.ino)
 		defer open.Close()
-		must(open.Read(o.ctx, make([]byte, 100), 1<<20))
+		must(open.Read(o.ctx, make([]byte, 200_000), 1<<20))
 		time.Sleep(2 * time.Second)
-		const queue = 400 * time.Millisecond
+		const queue = 1200 * time.Millisecond
 		for i := range 3 {
 			o.cluster.Net.SetLinkDelay(string(simcluster.Name(i)), "desk", queue, queue)
 		}
 		began := time.Now()
-		if must(open.Read(o.ctx, make([]byte, 100), 2<<20)); time.Since(began) > queue+2*oneWay {
+		if must(open.Read(o.ctx, make([]byte, 100), 0)); time.Since(began) > queue+2*oneWay {
 			o.Errorf("the read took %v, so it has been given up and sent again", time.Since(began))
 		}
 	})
