@@ -51,7 +51,7 @@ func (*hedgedError) Error() string { return "another zone has answered first" }
 
 // hedged returns the context for a read's call to addr, which may end with a *hedgedError. stop must follow the call.
 func (r *Reader) hedged(ctx context.Context, addr string, lane wire.Lane, read reading) (_ context.Context, stop func()) {
-	if read.request.Referral == referred || read.request.Keep {
+	if read.request.Referral == referred || read.request.Keep || r.options.Far != nil && r.options.Far() { // All zones are behind one long link.
 		return ctx, func() {}
 	}
 	ctx, end := context.WithCancelCause(ctx)
