@@ -45,6 +45,47 @@ These are single runs on four cores, with four busy loops in the mount's own ses
 Niceness counts only within a group of the scheduler. With the mount in a session of its own, which autogroups make such a group, the old open took 214 µs, and neither setting showed above the noise.
 The package sets no `CPUWeight`, since that would turn the controller on for the renderer's service too. Real-time workers were not tried: Go's runtime spins on locks, and moves goroutines between threads.
 
+## On 32 cores
+Both batches ran on a virtual machine whose host took up to half of its processors in some runs. The mounts shared a session with their callers. A cell has three runs, in µs.
+
+The first batch switched each change on in one program, always in this order, so the first column ran soonest after the files were written. It still had the window of 60 µs and the first rule for rests.
+The last column gave a file's look-up the shortest timeout, which is [not safe](kept-names.md#options-that-lost), to bound what that could gain.
+
+| | neither | priority | priority and polling | also a timeout |
+| --- | --- | --- | --- | --- |
+| `stat`, median | 58, 67, 71 | 36, 37, 34 | 33, 33, 31 | 19, 21, 15 |
+| tile, median | 29, 27, 24 | 26, 27, 27 | 20, 27, 42 | |
+| open, read, close, median | 531, 381, 299 | 199, 205, 193 | 169, 159, 172 | 140, 148, 132 |
+| the same, 16 callers, mean | 3,905, 2,909, 1,053 | 1,113, 1,440, 873 | 847, 773, 694 | |
+| its p99 | 12,010, 7,920, 3,040 | 3,570, 5,060, 2,310 | 1,840, 1,660, 1,790 | |
+| one caller beside 32 busy loops, mean | 772, 1,049, 601 | 782, 579, 603 | 549, 779, 352 | |
+| its p99 | 10,930, 14,680, 6,350 | 9,840, 10,330, 5,600 | 4,910, 6,550, 3,370 | |
+
+We did not expect the priority to matter on an idle machine, and did not trace it. The order of the runs may explain some of it.
+
+The second batch ran 0.5.0 and the final code in turn. Its idle rows ran out of time, so **no idle call was timed beside 0.5.0 itself.** Before this work, `stat` and opens were [level with it](figures-of-0.6.0.md).
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| `job-starts`, usual shape, four new mounts for 6 s: tasks a second | 8.5, 11.3, 12.5 | 12.0, 15.1, 15.0 |
+| its p99, s | 2.20, 1.51, 1.33 | 1.56, 1.35, 1.34 |
+| the mounts' processor time for a task, ms | 930, 650, 610 | 630, 460, 460 |
+| `stat` beside 32 busy loops: median | 47, 47, 93 | 101, 98, 97 |
+| its mean | 202, 128, 187 | 185, 156, 167 |
+| open, read, close there: median | 216, 255, 250 | 328, 395, 238 |
+| its mean | 884, 643, 642 | 599, 621, 530 |
+| its p99 | 10,360, 6,700, 6,520 | 5,740, 5,320, 4,710 |
+| the p99 with 16 callers | 22,330, 11,120, 8,010 | 19,120, 7,070, 5,660 |
+| 32 callers that compute for 300 µs between opens: mean | 4,174, 1,895, 895 | 5,581, 1,582, 1,324 |
+
+So a busy worker gains in the tail, and **loses in the median,** with up to two thirds more processor time for a call. The last row follows the host's noise, and shows no gain. Neither was traced.
+On four cores a listing with a `stat` of 100 files fell from 5.1 to 3.9 ms by polling, in one run. That is more than the 9% which `ls-l` had lost to 0.5.0, whose cause was not found.
+
+## What stands in the way
+Even a polling server that does nothing makes a `stat` only twice as fast as ours was. Three times needs one request, and so a timeout of one tick on the look-up's attributes.
+A caller that wakes late beside a frozen mount would start that tick too late ([N26](bugs/N26-a-late-caller-keeps-attributes.md)). One way out was only reasoned: a real-time thread sleeps in one `io_submit`, whose first entry is a read that blocks and whose others drop the attributes that were given.
+A stop, a freeze or a kill would end the read, and the kernel would make the drops before the thread stopped.
+
 ## What was not built
 - **FUSE over io_uring** is off unless the parameter `enable_uring` of the kernel's module is set, which is a setting of the whole machine. It was off on ours, so nothing was measured.
 - **A pin in place of the look at `/proc`.** The look is 13% of a tile's time. A pin must keep the next MiB of the version, which [unflushed bytes do not allow](lanes.md#what-was-chosen). The mount could look only when a thread's next read goes on from its last
