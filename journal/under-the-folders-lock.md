@@ -89,7 +89,7 @@ That changes recovery, snapshots and quotas, to save one sync and half a round t
 
 With 20 `mkdir`s a second in the root, `job-starts` kept 55 to 62% of its rate, on four cores and zoned. The goal is 70%. Kept names have made a quiet walk free, and a walk through a changing folder still costs one GETATTR.
 The mount must then tell a step of a walk from a `stat` of the folder itself, which only the caller's kernel stack shows. At the root it also read the caller's name twice, to spot `df`.
-It now reads the name once, and keeps both files open. That took the name from 16% of the mount's processor time to under 3%, and the rate to 63%, in one run. The stack still takes 15%, in the kernel's look-up of symbols.
+It now reads the name once, and keeps both files open. That took the name from 16% of the mount's processor time to under 3%. One run then kept 63%, but three later ones, with the mount's polling, kept 54 to 63%. So no gain in the rate is shown. The stack still takes 15%, in the kernel's look-up of symbols.
 
 The request itself cannot go. A timeout would let `stat` show old times, since the kernel voids a folder's times and its mode together. A lease would make each `mkdir` wait for every worker.
 
@@ -99,6 +99,23 @@ With round trips of 2 ms, `tar x`, `cp -r`, `rm -r`, `git clone`, `rsync -a` and
 The one needless commit was `rsync`'s `fchmod` of its new file to the mode that it has, a sixth of its commits. [A change of nothing](small-files.md) is now free within a tick of a create too.
 
 G13 stays. The first `chown` of each entry must set a change time that other workers see and that outlives a failover, and that is a commit.
+
+## Beside 0.5.0 and MooseFS
+
+Commit a16aae7c0 took turns with both, flat, with six nodes and four mounts on four cores of a machine whose load was 80 to 150. Those cores were the limit, so a quiet machine gives other ratios. The tree is Go's `net`.
+The burst is scaled down to 1,000 frames of 300 KB. Every goal but the burst's is missed.
+
+| | This code | The other | Gain, by medians |
+| --- | --- | --- | --- |
+| `crowded-folder --sync` and MooseFS, tasks/s | 670, 621, 639 | 1,394, 1,441, 1,274 | 0.46 |
+| `mixed-folder --sync` and MooseFS, tasks/s | 157, 167, 180 | 338, 407, 415 | 0.41 |
+| `tar x` and 0.5.0, s | 2.30, 2.09, 1.96 | 3.34, 3.20, 3.11 | 1.53 |
+| `cp -r` | 1.68, 1.34, 1.50 | 1.91, 1.34, 1.93 | 1.28 |
+| `rm -r` | 0.63, 0.48, 0.47 | 0.89, 0.70, 0.80 | 1.66 |
+| `git clone` | 1.64, 1.51, 1.45 | 2.65, 1.43, 1.77 | 1.17 |
+| `rsync -a` | 2.88, 2.65, 2.56 | 4.44, 2.87, 3.48 | 1.31 |
+| The burst and 0.5.0, MB/s | 95, 98, 105 | 72, 128, 105 | 0.93, within the noise |
+| `job-starts` beside `mkdir`s and without, tasks/s | 6.5, 6.5, 6.9 | 12.1, 11.2, 11.0 | 0.58 |
 
 ## Two leads
 
