@@ -69,3 +69,6 @@ A repeat of 710591 also had three changes stall for 10 to 14 s, long after the l
 
 - **Changes raced for the room that a checkpoint made.** With that seed's tiny overlays only a few fit, and in a trace one record woke 25 times before it got in. They now wait in line, and a record that loses its room keeps its place. Nobody holds the line while loading metadata, which would make a convoy after an outage.
 - **A full overlay waited for the turn of a drain's flush.** We found that by reading, and it needs no tiny limit: a busy shard can fill 32 MiB while a node's other shards take their turns. `TestChangesDoNotWaitForTheTurnOfADrainsFlush` fails without the fix.
+
+After these changes 83 new seeds with a storm in a shrink passed. With the two above, faults struck 31 in the first stage, 7 in the second and 29 in the third, and 18 had no stages left to strike.
+`hard-cases`, `stale-owner` and `full-journal` passed once each. The case of [V9](bugs/V9-growth-under-a-crowd.md) still failed, on five cores of which the clients' three were full.
