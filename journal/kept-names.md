@@ -77,6 +77,10 @@ A script had four stopped and starved readers check seven kinds of change on two
 
 `TestKeptNamesStayRightThroughFreezesCrashesAndRestarts` is a shorter form. It fails without `RuleGate`, `RuleInheritNames` or `RuleEndLastingName`. The other rules matter only at moments that a race seldom meets, so their tests stage those.
 
+A wider race was written, and is not in the tree. It adds a caller that keeps taking the changing folder's lock by `rmdir` of a plain file, and callers that come back to a folder long after its change and open it with `O_PATH` first.
+It also failed without `RuleGateTimeout`, `RulePassHolder`, `RuleAwaitName` and `RuleAwaitLapsedName`, always in its first round, and gave no wrong answer in about 90 runs with the rules. But once, with five copies on four cores,
+the serving process that it meant to crash was already gone. The keeper may have replaced a starved one, which was not shown.
+
 ## What it gains
 A warm failed look-up sends no request, and takes 2.5 µs against 84. A `stat` sends two where it sent up to four. [The table of lanes](lanes.md#three-trials) has the other calls, which gain little.
 
