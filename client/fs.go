@@ -49,6 +49,8 @@ type FS struct {
 	umask  fs.FileMode
 	// snapshot, unless zero, is the one that is read. Such an FS is only ever given out as an fs.FS, which changes nothing.
 	snapshot ident.Epoch
+	// leaseless is set in a copy that only resolves a path.
+	leaseless bool
 }
 
 // Dial connects to a cluster. ctx limits only the connecting.

@@ -47,6 +47,8 @@ func (f *FS) Snapshot(name string) (fs.FS, error) {
 func (f *FS) tree() fsclient.Tree {
 	if f.snapshot != 0 {
 		return f.client.Snapshot(f.snapshot)
+	} else if f.leaseless {
+		return fsclient.Leaseless{Tree: f.client, Bulk: f.client.Bulk(0)}
 	}
 	return f.client
 }

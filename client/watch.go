@@ -84,10 +84,11 @@ func (f *FS) Watch(name string, opts WatchOptions) iter.Seq2[Event, error] {
 	}
 }
 
-// realPath returns a path from the root without symbolic links.
+// realPath returns a path from the root without symbolic links. It takes no lease, which a frozen watcher would keep.
 func (f *FS) realPath(name string) (string, error) {
-	root := f.client.Facts().Root
-	w := walk{FS: f, paths: map[ident.Ino]string{root: "/"}}
+	root, leaseless := f.client.Facts().Root, *f
+	leaseless.leaseless = true
+	w := walk{FS: &leaseless, paths: map[ident.Ino]string{root: "/"}}
 	t, err := w.resolve(root, name, true)
 	return path.Join(w.paths[t.dir], t.name), err
 }

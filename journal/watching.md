@@ -16,6 +16,8 @@ The plan was to hold ordinary leases on the folders, and to list one again after
 
 A ring of each shard's latest changes, with no state for each watcher, was the second idea. But a show's folders lie on all shards, so each watcher would get all of the cluster's changes, and a vendor would need a filter anyway.
 
+A test of a frozen watcher failed one run in eleven, with a writer that waited out a lease. The watch itself took none, but the walk that resolves its path at the start was the ordinary one. That walk now takes none either.
+
 ## What was built
 
 An owner keeps a set of inodes for each watcher, in memory only. When a record becomes visible, it notes which of those inodes and which names in them the record wrote. That goes by rows and not by operations, so it covers transactions, clones and any later kind of change. With no watcher on the shard it costs one comparison.

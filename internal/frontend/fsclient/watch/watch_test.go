@@ -172,6 +172,23 @@ func TestAFrozenWatcherDelaysNoWriter(t *testing.T) {
 	})
 }
 
+func TestAFrozenWatcherDelaysNoChangeOnItsPath(t *testing.T) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		f.write("/show/shot/")
+		check(f.worker.Symlink("show/shot/../shot", "/link"))
+		f.watch(f.watcher.WithUser(client.User{UID: 7}), "/link", client.WatchOptions{}).expect("ready /show/shot")
+		f.Pause("watcher")
+		defer f.Resume("watcher")
+		began := time.Now()
+		check(f.worker.Chmod("/show", 0o775))
+		check(f.worker.Rename("/show/shot", "/show/old"))
+		check(f.worker.Remove("/link"))
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the changes took %v", took)
+		}
+	})
+}
+
 func TestMoreThanAPageChangesAtOnce(t *testing.T) {
 	const count = 1100
 	withFarm(t, simcluster.Options{}, func(f *farm) {
