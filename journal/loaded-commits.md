@@ -105,3 +105,5 @@ Leaving out the reply saves 3 to 8% of the CPU. But a client whose reports are l
 
 **Why `fstat` still waits under `--save-on-close`** (G9). The writer could choose the times of its numbered writes, from the owner's time at the grant. But another worker's `chmod`, link or unlink recalls no write lease, and each write surrenders the lease on the attributes.
 So the mount could not know the mode or the count of links either. A fix needs both: times that a run carries, and a lease on the other attributes that a client's own writes leave standing.
+
+In three later rounds on that machine, a lone write took 3.5 to 3.7 times its floor flat, and 1.63 to 1.74 zoned. It took 0.68 to 0.71 of 0.5.0's time, and 0.62 to 0.65 of its CPU. With 32 writers the median was 2.3 to 2.5 times a lone one's.

@@ -58,3 +58,15 @@ Clusters of six nodes took turns on that quiet machine. `cp` is of 1 GiB from me
 
 A flush costs a node 7 ms of CPU for each MiB that was written in large pieces, and 12 ms in pieces of 8 KiB. Reading its records through pooled buffers, eight to a goroutine, saved 15% of the latter and nothing of the former.
 That is 3% of a small write's whole cost, for a second way to assemble a chunk, so it was not kept. A pack's memory is shared with the caches, and so was not pooled.
+
+## All together
+Six nodes ran on that quiet machine, in three rounds of new clusters. MooseFS's `cp` was disturbed in two of them, so its figures are those above and 411.
+
+| MiB/s | This code | With strides | 0.5.0 |
+| --- | --- | --- | --- |
+| `cp` | 177, 250, 207 | 263, 255, 231 | |
+| `cp` with `--save-on-close` | 429, 363, 358 | 381, 367, 339 | |
+| Lone writes of 1 MiB | 110, 155, 118 | 102, 150, 130 | 103, 158, 146 |
+
+**Both goals are missed:** `cp` has 0.49 of MooseFS's speed, and 0.86 with the option, against 0.7 and 1. Strides start the disk on each part of a large write while the next is copied. They gained in one row and lost in another, so they were left out.
+A chain of 8 MiB also waits 4 ms for the kernel to copy requests that are already written, 3 ms for `cp` to read, and about 5 ms to fill its pipeline. Answering each request as its own piece is saved would hide part of that, but pieces would then outlive the request that began them.

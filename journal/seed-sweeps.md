@@ -71,3 +71,10 @@ Simulated freezes had made the cluster forget the node before its drain, and suc
 A second reader, a model, found the test as strict: a node leaves that list when it joins and when its drain ends, so a drained node that fails to exit still fails the seed.
 
 Those three were the failures among 4,350 seeds from 800,000 on, which ran on cae02733, 381c5384 and 6e7577e2. On the last, 2,000 seeds of jobs, 2,000 of quotas, 520 disasters and 5,000 transfers passed.
+
+## Sweeps after stamped sectors
+
+The aim was 3,000 seeds. 330 of the cluster ran from 920,000 on, and all passed. So did 1,229 of 1,230 disasters, of all five kinds.
+
+**Disaster 1930093 failed, and is not traced.** In its second disaster, shard 3 lost an unlink and a create from the last 0.4 s, which the judge says that a journal still had. Both were later than the time that the salvage gave, so it did not vouch for them.
+We do not know whether the salvage or the judge is wrong, or since when. It has no marked test.
