@@ -9,7 +9,7 @@
 | X6: old copies of two zones' disks | Noticed now, but for the last seconds, which cannot be: [J14](bugs/J14-two-old-disks.md). Any checksum misses some change |
 | X7: leases assume that the clock counts through a pause | No fix is possible while reads are served without a message: a machine that is frozen with its clock cannot know. Acknowledged writes do not depend on it |
 | X25: a slow route to the bucket, and a lossy link | Fixed, as [E8](bugs/E8-mild-faults-go-unnamed.md). The cap of a third no longer holds for nodes that hang or carry no data: [B4](bugs/B4-node-that-carries-no-data.md) |
-| A crash on saturated links stalls writes for 38 s | Fixed in 0.6.0: [J17](bugs/J17-crash-on-saturated-links.md) |
+| A crash on saturated links stalls writes for 38 s | Shortened, but still open: [J17](bugs/J17-crash-on-saturated-links.md) |
 | Heartbeats could starve a link | Ruled out. Among 58 real nodes with 1,024 shards one sent 2.8 MB/s, a light load included. It sends at most 68 kB/s for each peer, and a third of that for one that shares no log with it. By arithmetic that is 7 to 20 MB/s among 300 nodes, or under 2% of 10 Gbit/s. The sum over all nodes does cost money between zones: [B4](bugs/B4-node-that-carries-no-data.md) |
 | A failing handoff lasts over 2.5 s | Fixed: [E5](bugs/E5-nobody-plans.md) |
 | Stalls of 1 to 1.5 s at 60 machines, and a p99 pause of 60 to 71 ms | Not explained, and within every promise. On one machine the longest of 3,529 calls at a steady 58 nodes took 0.5 s |

@@ -33,7 +33,8 @@ Also, each write that waits in admission is sent again when its shard gets a new
 **Admitting by age alone did not help.** On a full link no write is now passed for over 2 s, and the test still failed in one run of four, at 10.2 s. We then let no write be passed at all.
 The longest writes took 16.5, 8.5, 14.9 and 15.0 s, against 10.0, 14.3, 10.1 and 9.1 s for the unchanged build beside it on four busy cores. That was not kept. Keeping a write's place through a new segment was not built.
 
-**Fix.** A write keeps its bytes and its place through a new segment, repeated writes go by age, and the third replica's lag is bounded also in a long queue. [Failures at the peak](../failures-at-the-peak.md) has the figures, and what is left.
+**A partial fix.** A write keeps its bytes and its place through a new segment, repeated writes go by age, and the third replica's lag is bounded also in a long queue. [Failures at the peak](../failures-at-the-peak.md) has the figures, and what is left.
+On the kernel's own links, writes still took up to 12.6 and 13.7 s. We first closed the bug with a sentence in the guarantees that excused this. That was a weaker promise, so the bug is open again.
 
-**Tests.** `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks` is costly, and runs on request. In virtual time there are `shard.TestWritesThatQueueAreNotSentAgainWhenAReplicaIsReplaced`,
+**Tests.** `mount.TestWritesGoOnSoonAfterACrashBehindALongQueue` shows what is left, on request. `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks` is costly, and runs on request. In virtual time there are `shard.TestWritesThatQueueAreNotSentAgainWhenAReplicaIsReplaced`,
 `journal.TestWritesThatHaveWaitedElsewhereAreAdmittedByAge` and `journal.TestAnOldChangeWaitsOnlyForAThirdReplicaThatShouldKeepUp`.

@@ -10,14 +10,25 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
-// The jobs keep every link full, and a node crashes.
 func TestWritesGoOnSoonAfterACrashOnSaturatedLinks(t *testing.T) {
 	devtest.Costly(t)
+	crashOnSaturatedLinks(t, 32)
+}
+
+func TestWritesGoOnSoonAfterACrashBehindALongQueue(t *testing.T) {
+	knownbug.OnRequest(t, "J17")
+	crashOnSaturatedLinks(t, 60)
+}
+
+// crashOnSaturatedLinks has some jobs keep every link full, and kills a node.
+func crashOnSaturatedLinks(t *testing.T, writers int) {
+	t.Helper()
 	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Mounts: 4, Shards: 1024, Hardware: &devcluster.Hardware{LinkSpeed: 10e6}})
 
-	frames := make([]*os.File, 32)
+	frames := make([]*os.File, writers)
 	for i := range frames {
 		tree := folder{t: t, root: c.Mounts()[i%len(c.Mounts())]}
 		tree.mkdirs(fmt.Sprint(i))
