@@ -98,6 +98,21 @@ Before a disaster the operator may stop the cluster or drain nodes and discard t
 A third of the cuts are of the planner, and the watermarks may be deleted with the configuration. The first 160 seeds of that found a salvage that shut out the mounts of a life without a checkpoint ([O27](bugs/O27-salvage-with-no-lineage.md)).
 They also found that the simulator seeded a salvage as it did a node, so that both minted one id for two lives. Seeds 940,001 to 942,000 then passed.
 
+### A takeover that is lost after the disaster
+Seed 1,930,093 failed in 5 of 28 runs: a salvage had given up changes that a sound replica had. They came after the time that it gave, so no promise was broken. The first suspects were stamped sectors and early answers, and both were innocent.
+A probe showed that the survivor had every record (through position 849), and knew of a commit only through its checkpoint (834), since it had restarted. Two victims had come back with empty disks, a takeover had been declared onto just those, and the simulator had then destroyed them again.
+That takeover may have reused the later positions, so the salvage gave them up. This is the stated cost of [J26](bugs/J26-a-salvage-trusts-reused-positions.md), and 0.5.0 has the same rule. With the rule left out, 21 of 21 runs passed.
+
+The judge was wrong. It chose what to demand from the configuration at the first loss, which cannot have that takeover. It now looks again before the salvage, if the survivors have restarted.
+Of a shard that has lost such a takeover it demands all that the watermarks show to be committed, and of any other just what it did. Then 35 of 35 runs passed, and 8 of them met the case.
+`disaster.TestAnExcusedSalvageMustKeepWhatTheWatermarksShowCommitted` shows that the new demand can fail. This seed does not: a salvage that was made to keep only the checkpoint there passed 84 runs, probably because the checkpoint is seldom older than the watermarks in it.
+
+| Passed over | Why |
+| --- | --- |
+| Demand nothing of such a shard but its bound | A salvage that keeps less and says so would pass |
+| Spare the disks that have come back | It changes the faults, and a second loss is worth trying |
+| Have replicas store how far the log is committed | It would keep those last two seconds, but changes the journal's format for a case that needs two losses and a restart. It was not built |
+
 ## Details as of 0.6.0
 
 - **A later removal of a file:** May be undone. The file is listed if it has lost bytes. If the salvage cannot search every shard's names in two minutes, it treats every removed file so, and lists it by its inode's number.
