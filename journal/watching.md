@@ -31,6 +31,8 @@ The watcher has one long poll on each shard, which takes nothing. It then takes 
 
 Our first version went on reporting the known files of a folder that the user could no longer read. A test found that. Reporting them as removed would make a mirror delete them, so the model now stands still below such a folder, and is read again when it opens.
 
+A `close` is only as good as the writer's word. That could [end with its process](bugs/F52-a-close-that-nobody-tells-of.md), and it covers [only one writer](bugs/F51-a-close-while-another-worker-writes.md).
+
 ## Figures
 
 Three jobs on two mounts wrote 1,217 frames of about 1 MB in 150 s, beside one recursive watcher. The cluster grew from three nodes to six, lost one and shrank again. All shared three cores of a machine whose load was 100 to 200, and this is one run.

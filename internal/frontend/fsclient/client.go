@@ -221,7 +221,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.locks.awaitCloses, c.locks.watched = opts.AwaitCloses, map[ident.Shard]bool{}
 	c.writeLeases.observer, c.trace, c.keepDebt, c.losses.keep = opts.WriteObserver, opts.Trace, opts.Debt, opts.Loss
 	c.turns.byInode = map[ident.Ino]*inodeTurn{}
-	c.drafts.init(&opts, c.closings.isWriting)
+	c.drafts.init(&opts, c.closings.owes)
 	c.spaces.known, c.spaces.asking = map[ident.Project]knownSpace{}, map[ident.Ino]*spaceQuestion{}
 	c.tickets.init(c.clock.Now())
 	c.tickets.evidence.save = opts.Witnessing

@@ -19,7 +19,8 @@ const (
 // closeTeller tells one shard of this client's closes, many in each commit. The closings' mu guards it.
 type closeTeller struct {
 	untold  fsop.FileVersions
-	hurried chan struct{} // It is closed once somebody waits, which ends the pauses.
+	telling fsop.FileVersions // It is the last batch, which may still be under way.
+	hurried chan struct{}     // It is closed once somebody waits, which ends the pauses.
 	done    chan struct{}
 }
 
@@ -38,6 +39,17 @@ func (c *Client) tellOfClose(ino ident.Ino) {
 	teller.untold = append(teller.untold, last)
 	if t.mu.Unlock(); !running {
 		c.spawn(func() { c.runTeller(shard, teller) })
+	}
+}
+
+// TellInheritedCloses does not block. A successor calls it once it has adopted the open files, and before it repeats any call.
+// It passes over the file of a create that will be repeated, which is about to be opened.
+func (c *Client) TellInheritedCloses() {
+	opening := c.tickets.inheritedCreates()
+	for _, ino := range c.drafts.untold() {
+		if !opening[ino] {
+			c.tellOfClose(ino)
+		}
 	}
 }
 
@@ -74,7 +86,7 @@ func (t *closings) takeUntold(shard ident.Shard) (batch fsop.FileVersions, more 
 			batch = append(batch, file)
 		}
 	}
-	if len(batch) == 0 {
+	if teller.telling = batch; len(batch) == 0 {
 		delete(t.tellers, shard)
 	}
 	return batch, len(teller.untold) > 0

@@ -37,6 +37,14 @@ func (f *File) WillClose(promised bool) {
 	w.users, w.promised, f.willClose = w.users+1, w.promised || promised, true
 }
 
+// StopWriting is the part of Close that tells the owner that the file's writer has gone. It publishes nothing.
+func (f *File) StopWriting() {
+	if f.giveUpMaking(); f.willClose {
+		f.willClose = false
+		f.client.endWriting(f.ino)
+	}
+}
+
 // promiseClose sets a change's WillClose if its file is open for writing. endWriting must then follow the change.
 func (c *Client) promiseClose(change *fsop.Change) bool {
 	if !changesBytes(change) {
@@ -65,10 +73,12 @@ func (c *Client) endWriting(ino ident.Ino) {
 	}
 }
 
-func (t *closings) isWriting(ino ident.Ino) bool {
+// owes reports whether a file is open for writing, or the word of its close is on its way.
+func (t *closings) owes(ino ident.Ino) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.writing[ino] != nil
+	teller := t.tellers[ino.Shard()]
+	return t.writing[ino] != nil || teller != nil && (teller.untold.Of(ino) != 0 || teller.telling.Of(ino) != 0)
 }
 
 // closeWritten tells of the files that are still open for writing, as the client ends.

@@ -37,7 +37,7 @@ type DraftRecord interface {
 // and must not publish what is left.
 type drafts struct {
 	keep      func(Draft) DraftRecord // nil if the client can have no successor
-	isWriting func(ident.Ino) bool
+	owesClose func(ident.Ino) bool
 	// names has the files that some names have stood for. A wrong one does no harm, since an owner ignores the versions
 	// of files that a rename does not move.
 	names table[ident.Ino]
@@ -60,8 +60,8 @@ func (d *draft) save() {
 }
 
 // init takes over a predecessor's drafts.
-func (d *drafts) init(opts *Options, isWriting func(ident.Ino) bool) {
-	d.isWriting = isWriting
+func (d *drafts) init(opts *Options, owesClose func(ident.Ino) bool) {
+	d.owesClose = owesClose
 	d.keep, d.names.limit, d.byShard = opts.Draft, nameHintBytes, map[ident.Shard]map[ident.Ino]*draft{}
 	if opts.Predecessor != nil {
 		for saved, record := range opts.Predecessor.Drafts {
@@ -114,7 +114,7 @@ func (d *drafts) wrote(now fsop.FileVersion) {
 			file.record = d.keep(file.Draft)
 		}
 	case file.Version < now.Version:
-		file.Version = now.Version
+		file.Version, file.Marked = now.Version, min(file.Marked, now.Version-1) // No word so far has covered this change.
 		file.save()
 	}
 }
@@ -139,6 +139,21 @@ func (d *drafts) finishedAmong(files fsop.FileVersions) fsop.FileVersions {
 		file := d.byShard[asked.Ino.Shard()][asked.Ino]
 		return file == nil || file.Finished != ^asked.Version
 	})
+}
+
+// untold returns the files whose owners have heard of no close since the last change.
+func (d *drafts) untold() (inodes []ident.Ino) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, files := range d.byShard {
+		for ino, file := range files {
+			if file.Marked < file.Version {
+				inodes = append(inodes, ino)
+			}
+		}
+	}
+	slices.Sort(inodes)
+	return inodes
 }
 
 // renamed follows a file to its new name, since a second rename may publish it.
@@ -173,9 +188,9 @@ func (d *drafts) settle(req *fsop.DraftsRequest, reply *fsop.DraftsReply) (doubt
 	defer d.mu.Unlock()
 	files := d.byShard[req.Shard]
 	for ino, file := range files {
-		if pos := file.pos(); pos < reply.SalvagedAt || file.inherited && file.Marked < file.Version && !d.isWriting(ino) {
+		if pos := file.pos(); pos < reply.SalvagedAt || file.inherited && file.Marked < file.Version && !d.owesClose(ino) {
 			doubted = append(doubted, file.FileVersion)
-		} else if pos <= reply.Stored && (file.Marked >= file.Version || !d.isWriting(ino)) {
+		} else if pos <= reply.Stored && (file.Marked >= file.Version || !d.owesClose(ino)) {
 			if delete(files, ino); file.record != nil {
 				file.record.Delete()
 			}

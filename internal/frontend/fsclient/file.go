@@ -88,7 +88,6 @@ func (f *File) Close() {
 	}
 	f.client.files.Delete(f)
 	f.endStream()
-	f.giveUpMaking()
 	if f.client.opened.count(f.ino, -1, 0) {
 		f.client.refund(f.ino)
 	}
@@ -98,9 +97,7 @@ func (f *File) Close() {
 	if f.triedToLock.Load() {
 		f.client.spawn(f.releaseLocks)
 	}
-	if f.willClose {
-		f.client.endWriting(f.ino)
-	}
+	f.StopWriting()
 }
 
 // openFiles counts the openings of each inode.

@@ -119,6 +119,21 @@ func (c *Client) resumeFromPredecessor(p *Predecessor) {
 	})
 }
 
+// inheritedCreates returns the files that a predecessor has made for calls which are yet to be repeated.
+func (t *tickets) inheritedCreates() map[ident.Ino]bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	files := map[ident.Ino]bool{}
+	for r := range t.inherited {
+		if r.state.Load() == made && r.kind == kindOf(&fsop.Change{Create: &fsop.Create{}}) {
+			var result fsop.Result
+			decodeFrom(r.result[:], &result)
+			files[result.Attr.Ino] = true
+		}
+	}
+	return files
+}
+
 // receiptFor returns the receipt to record a change in, if any, and whether a predecessor has already done so.
 func (t *tickets) receiptFor(ctx context.Context, change *fsop.Change) (r *Receipt, repeated bool) {
 	r, _ = ctx.Value(receiptKey{}).(*Receipt)

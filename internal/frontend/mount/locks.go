@@ -110,6 +110,9 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	if err = cmp.Or(err, n.reportLost(h, false)); err == nil {
 		err = fs.checkKeptAtClose(r, h, in.LockOwner)
 	}
+	if h.writes() {
+		h.noteFlushed(err == nil)
+	}
 	return acknowledge(r, err)
 }
 

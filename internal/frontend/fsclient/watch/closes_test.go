@@ -1,0 +1,97 @@
+package watch_test
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shoal-fs/shoal/client"
+	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
+)
+
+type unkeptDraft struct{}
+
+func (unkeptDraft) Update(func(*fsclient.Draft)) {}
+func (unkeptDraft) Delete()                      {}
+
+func TestASuccessorTellsAtOnceOfTheFilesThatAreClosed(t *testing.T) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		options := fsclient.Options{Secret: wire.Secret{1}}
+		first := must(f.ClientWith(f.ctx, "first", options))
+		left := &fsclient.Predecessor{Drafts: map[fsclient.Draft]fsclient.DraftRecord{}, Receipts: []*fsclient.Receipt{{}}}
+		events := f.watch(f.watcher, "/", client.WatchOptions{})
+		events.expect("ready /")
+		made := map[string]ident.Ino{}
+		for _, name := range []string{"closed", "open", "opening"} {
+			ctx := f.ctx
+			if name == "opening" {
+				ctx = fsclient.WithReceipt(ctx, left.Receipts[0])
+			}
+			file := must(first.Create(ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: name, Mode: syscall.S_IFREG | 0o644, WillClose: true}))
+			made[name] = file.Ino
+			left.Drafts[fsclient.Draft{FileVersion: fsop.FileVersion{Ino: file.Ino, Version: file.DataVersion}}] = unkeptDraft{}
+		}
+		first.Close()
+		events.expect("create /closed", "create /open", "create /opening")
+
+		options.Predecessor = left
+		second := must(f.ClientWith(f.ctx, "second", options))
+		second.Open(made["open"]).WillClose(true)
+		second.TellInheritedCloses()
+		events.expect("close /closed")
+	})
+}
+
+func TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen(t *testing.T) {
+	knownbug.Open(t, "F51", "a file that is still being written")
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		must(must(f.worker.Create("/show/frame")).Write([]byte("half")))
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		second := must(f.dial("second").OpenFile("/show/frame", os.O_WRONLY, 0))
+		must(second.WriteAt([]byte("tile"), 100))
+		check(second.Close())
+		if got := events.within(time.Second); slices.Contains(got, "close /show/frame") {
+			t.Errorf("a file that is still being written has %q", got)
+		}
+	})
+}
+
+func TestACloseIsToldThoughItsClientEndsInAnOutage(t *testing.T) {
+	knownbug.Open(t, "F52", "a finished file has only")
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		frame := must(f.worker.Create("/show/frame"))
+		must(frame.Write([]byte("pixels")))
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		f.Kill(simcluster.AllNodes)
+		check(frame.Close())
+		check(f.worker.Close())
+		f.Start(simcluster.AllNodes)
+		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
+
+func TestACloseIsToldThoughItsClientDiesAtOnce(t *testing.T) {
+	knownbug.Open(t, "F52", "a finished file has only")
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		frame := must(f.worker.Create("/show/frame"))
+		must(frame.Write([]byte("pixels")))
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		f.Cut("worker") // Nothing that it sends after the write arrives, as if it had exited.
+		check(frame.Close())
+		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
