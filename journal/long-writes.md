@@ -21,7 +21,9 @@ A longer call gained nothing, since the kernel sends a direct write one request 
 - **Resting.** A chain that breaks, or takes 2 s, has met a queue. The client then writes single pieces for ten times as long, so full journals see no more waiting bytes than before.
 - **The mount** already made a split write of up to 1 MiB [whole at its first request](whole-calls.md), and only answered the later ones. A chain uses the same record. Appends, vectored calls and callers that it cannot see are written as before.
 - **A successor** finds a receipt for each piece at the end of the request's shared buffer. It counts those that were made and withdraws the others, so no piece is made twice.
-  A successor of release 0.5.0 does not know those receipts, and writes the later pieces again.
+  A successor of release 0.5.0 does not know those receipts. A tester, a model, saw it write the later pieces again, over another worker's writes, in 6 of 8 remounts.
+  So a mount that has heard of the finalized level moves its credential to where 0.5.0 does not look, and begins no chain before that. 0.5.0 then refuses to take over, and the mount goes on.
+  To finish all chains before a planned restart would not have covered a crash. The price is a dead mount, with errors but no loss, where 0.5.0 is the only successor left. That takes systemd replacing a keeper with it, or a remount to it that meets a crash or the finalizing itself.
 - **`copy_file_range`** reads up to eight pieces, writes them as a chain, and answers with their count.
 - **`cp`** writes by an empty file's `st_blksize`, which is now 8 MiB. Python buffers a new file by that size too.
 

@@ -26,7 +26,7 @@ A reader, a model, made a shard miscount the uses of a pack, so that it freed on
 
 A chunk's checksum covers its inode's number, and each pack ends with an index of its chunks. So a pack itself says which inodes can have any use for it, whatever the shard has counted. That takes one small GET.
 
-Every backup of level 6 has shown that its snapshot needs only packs that its checkpoint lists. Call such a pack **settled** if the new checkpoint lists it too, both buckets have it in one size, and no backup has noted damage in it. The restore's own extraction is run on these inodes (`restore/changes.go`):
+Every backup of level 6 has shown that its snapshot needs only packs that its checkpoint lists. Call such a pack **settled** if the new checkpoint lists it too, both buckets have it in one size that is enough for its chunks, and no backup has noted damage in it. The restore's own extraction is run on these inodes (`restore/changes.go`):
 
 1. **Those with a row that differs between the two checkpoints.** `tier.Differences` reads the runs that only one of them has. The first try looked only for new rows, and would have missed a row that came back because a merge had dropped its tombstone.
 2. **Those that changed between the last snapshot and its checkpoint.** The old change index and the inodes' numbers name them.
@@ -39,7 +39,8 @@ Nothing new is stored. The catalog's level says whether its lists were checked. 
 
 ## What it does not see
 
-- It does not read the source's copy of a run that both checkpoints have, just as it never read an old pack. It checks that both buckets list it in one size. The backup is as whole as before, but damage to that copy is left to `fsck` and `--verify`.
+- It does not read the source's copy of a run that both checkpoints have, just as it never read an old pack. It checks that both buckets list it in one size, which is at least what the manifest gives. At first one size in both was enough, and a tester, a model, cut both alike and got a backup that could not be restored. Flipped bits in either copy are left to `fsck` and `--verify`.
+- No row has a pack's exact size, only the bytes of its chunks. A pack that both buckets have cut alike passes if it has lost less than its index and labels take.
 - The second kind of inode rests on the change index. If that lacked an entry, the third kind would still find any pack that the vault lacks. It would take a second fault, in the same file, to get past both.
 
 ## Tests

@@ -63,6 +63,11 @@ type chain struct {
 	buffer *[chainBytes]byte
 }
 
+// mayChain must allow each chain, since only a successor of this release can take one over.
+func (ops *writeOps) mayChain() bool {
+	return ops.client.MayChain() && ops.state.noteLevel(ops.client.Level())
+}
+
 // lengthOf returns as much of a transfer's length as the kernel takes in one call (MAX_RW_COUNT in linux/fs.h).
 func lengthOf(t *thread.Transfer) uint64 { return min(t.Length(), math.MaxInt32&^(pageSize-1)) }
 
@@ -83,7 +88,7 @@ func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
 	}
 	length := min(start+lengthOf(t)-w.in.Offset, w.length()+chainBytes-fusedev.MaxIO)
 	savesLater := ops.saver.limit != 0 && w.in.Flags&unix.O_DSYNC == 0
-	if savesLater || !ops.client.MayChain() || !w.Thread().MayGrowFilesTo(w.in.Offset+length) || isFollowed(w.request) {
+	if savesLater || !ops.mayChain() || !w.Thread().MayGrowFilesTo(w.in.Offset+length) || isFollowed(w.request) {
 		return nil
 	} else if !ops.chainRoom.take(c) {
 		return nil

@@ -3,13 +3,21 @@ package mount_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
+	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // longBuffer returns bytes that begin so far into a page.
@@ -117,4 +125,57 @@ func TestASuccessorCopiesNoPieceAgain(t *testing.T) {
 	wantEqual(t, "the count", copied, len(text))
 	a.wantContent("to", text[:len(text)-5]+"later")
 	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
+}
+
+// The previous release knows nothing of a chain's receipts, and would make its pieces again.
+func TestAMountGoesBackToThePreviousReleaseOnlyUntilTheUpgradeIsFinalized(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Shards: 1, Level: level.Previous})
+	previous, installed := devtest.ReleasedBinary(t, level.Previous), filepath.Join(t.TempDir(), "shoal")
+	install := func(binary string) { must(t, exec.Command("install", binary, installed).Run()) }
+	mountAnew := func() folder {
+		install(program)
+		return folder{root: "."}.mountedByProgram(t, c, installed, c.CredentialFile(creds.Client))
+	}
+	remount := func(m folder, binary string) error {
+		install(binary)
+		return runProgram("remount", m.root)
+	}
+	early, text := mountAnew(), randomText(1, 3*fusedev.MaxIO)
+	f := early.open("frame", os.O_RDWR|os.O_CREATE)
+	writeAt(t, f, 0, text)
+	must(t, remount(early, previous))
+	must(t, remount(early, program))
+
+	must(t, c.Finalize(t.Context()))
+	late := mountAnew()
+	wantRefusal(t, remount(late, previous), "has been finalized")
+	must(t, remount(early, program)) // Its successor hears of the level before it writes.
+	writeAt(t, f, 0, "first")
+	writeAt(t, f, 0, text)
+	wantRefusal(t, remount(early, previous), "has been finalized")
+	must(t, remount(early, program))
+	late.wantContent("frame", text)
+}
+
+// The write's replies raise the kernel's size, though the other mount has truncated the file since its pieces were made.
+func TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken(t *testing.T) {
+	knownbug.OnRequest(t, "A59")
+	a, b := twoMounts(t)
+	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0)
+	rival := a.open("frame", os.O_WRONLY)
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && !t.Failed(); {
+		must(t, f.Truncate(0))
+		var truncater errgroup.Group
+		truncater.Go(func() error {
+			for a.stat("frame").Size < int64(len(buffer)) {
+				continue
+			}
+			return rival.Truncate(5)
+		})
+		must(t, errorOf(f.WriteAt(buffer, 0)))
+		must(t, truncater.Wait())
+		wantEqual(t, "the kernel's size", kernelsSize(t, f), 5)
+	}
 }

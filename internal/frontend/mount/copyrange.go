@@ -12,8 +12,8 @@ import (
 )
 
 // mostCopied returns how much one request of copy_file_range may copy. The caller asks again for the rest.
-func mostCopied(client *fsclient.Client, r *request) uint64 {
-	if r.Replayed() || client.IsSlowed(r.Uid) || !client.MayChain() {
+func (fs *fileSystem) mostCopied(r *request) uint64 {
+	if r.Replayed() || fs.client.IsSlowed(r.Uid) || !fs.mayChain() {
 		return fusedev.MaxIO
 	}
 	return chainBytes
@@ -43,7 +43,7 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 		return err
 	}
 	c := &chain{}
-	if length := min(in.Len, mostCopied(fs.client, r)); len(data) == fusedev.MaxIO && length > fusedev.MaxIO && fs.chainRoom.take(c) {
+	if length := min(in.Len, fs.mostCopied(r)); len(data) == fusedev.MaxIO && length > fusedev.MaxIO && fs.chainRoom.take(c) {
 		defer fs.chainRoom.release(c)
 		c.pieces = []fsclient.Piece{{Data: data}}
 		for room := range slices.Chunk(c.buffer[len(data):length], fusedev.MaxIO) {

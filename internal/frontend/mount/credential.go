@@ -18,8 +18,8 @@ type holder struct {
 	// Credential is the first one. It is empty once there is a Replacement, so that release 0.5.0 refuses to take over: it
 	// would be another client, without the locks and the receipts.
 	Credential  []byte
-	Replacement []byte
-	FirstSerial uint64 // is set with Replacement
+	Replacement []byte // A finalized identity has even the first one here.
+	FirstSerial uint64 // is set once the first one has been replaced
 }
 
 func (h *holder) pem() []byte {

@@ -57,7 +57,7 @@ func (j *jobs) workOf(r *request) (work fsop.Job, mayWait bool) {
 		return work, in.WriteFlags&fuse.WRITE_CACHE == 0
 	case fusedev.CopyRange:
 		in, _ := fusedev.Parse[fuse.CopyFileRangeIn](r)
-		work.Changes, work.Written = 1, min(in.Len, mostCopied(j.fs.client, r), max(in.OffIn, j.sizeOf(r.Node()))-in.OffIn)
+		work.Changes, work.Written = 1, min(in.Len, j.fs.mostCopied(r), max(in.OffIn, j.sizeOf(r.Node()))-in.OffIn)
 		return work, true
 	case fusedev.Open, fusedev.Opendir:
 		return work, true

@@ -276,7 +276,7 @@ func (b backup) backUp(ctx context.Context, s *shard) error {
 // noteUnlisted finds the packs that the source is about to delete, though a file needs them.
 func (s *shard) noteUnlisted(needs *inventory) {
 	for pack := range needs.packs {
-		if !needs.listed[pack] && RuleNeededPacksAreListed.Kept() {
+		if needs.listed[pack] == 0 && RuleNeededPacksAreListed.Kept() {
 			s.plan.addFlaw(Flaw{Key: tier.Key(s.id, pack), What: "is needed, but its shard counts it as unused"})
 		}
 	}

@@ -39,7 +39,7 @@ type comparison struct {
 // checkpoint is an open one, with the packs that it lists.
 type checkpoint struct {
 	*tier.Store
-	packs map[chunk.Object]bool
+	packs map[chunk.Object]int64 // as inventory.listed
 }
 
 func (c *checkpoint) open(ctx context.Context, objects *tier.Tier, s *shard, manifest []byte) (err error) {
@@ -57,6 +57,8 @@ func (b backup) inventoryOfChanges(ctx context.Context, s *shard) (*inventory, e
 	c := &comparison{backup: b, shard: s}
 	if err := c.open(ctx); err != nil {
 		return nil, err
+	} else if !c.needs.snapshot.HasRunsOf(c.needs.sizes) && RuleKnownSizes.Kept() {
+		return nil, errors.New("a run is cut short")
 	} else if err := c.extract(tier.AsFallible(ctx, unreadableAfter)); err != nil {
 		return nil, err
 	}
@@ -66,7 +68,7 @@ func (b backup) inventoryOfChanges(ctx context.Context, s *shard) (*inventory, e
 		}
 	}
 	for pack := range c.needs.packs {
-		if !c.now.packs[pack] {
+		if c.now.packs[pack] == 0 {
 			return nil, fmt.Errorf("%s is not listed", tier.Key(s.id, pack))
 		}
 	}
@@ -88,7 +90,7 @@ func (c *comparison) open(ctx context.Context) error {
 	group.Go(func() error { return c.then.open(reading, c.vaultReader(), s, c.last.Shards[s.id].Manifest) })
 	group.Go(func() (err error) {
 		if err = c.now.open(reading, s.from, s, s.checkpoint.Manifest); err == nil {
-			c.needs.snapshot, c.needs.runs = c.now.Snapshot(), c.now.Runs()
+			c.needs.snapshot, c.needs.runs, c.needs.listed = c.now.Snapshot(), c.now.Runs(), c.now.packs
 			c.needs.sizes, err = s.from.Sizes(listing, s.id, slices.AppendSeq(c.now.Runs(), maps.Keys(c.now.packs))...)
 		}
 		return err
@@ -102,8 +104,7 @@ func (b backup) vaultReader() *tier.Tier {
 }
 
 func (c *comparison) isSettled(pack chunk.Object) bool {
-	size := c.needs.sizes[pack]
-	return c.now.packs[pack] && size > 0 && c.needs.held[pack] == size && !c.turn.faulty[tier.Key(c.shard.id, pack)]
+	return c.now.packs[pack] > 0 && c.seemsWhole(c.shard, &c.needs, pack)
 }
 
 func (c *comparison) extract(ctx context.Context) error {
@@ -131,7 +132,7 @@ func (c *comparison) selectUnsettled(ctx context.Context, inodes *namespace.Sele
 	for pack := range c.then.packs {
 		switch {
 		case c.isSettled(pack):
-		case c.now.packs[pack] && c.needs.sizes[pack] > 0, c.needs.held[pack] == 0 && c.needs.sizes[pack] > 0:
+		case c.now.packs[pack] > 0 && c.needs.sizes[pack] > 0, c.needs.held[pack] == 0 && c.needs.sizes[pack] > 0:
 			inSource[pack] = c.needs.sizes[pack]
 		case c.needs.held[pack] > 0: // The source may delete a freed pack at any moment.
 			inVault[pack] = c.needs.held[pack]

@@ -324,6 +324,52 @@ func TestTheLastCopyOfAPackNeedsEachRule(t *testing.T) {
 	}
 }
 
+// Neither bucket shows the other's copy to be wrong, and a repeat has no need to read either.
+func TestARepeatRefusesAnObjectThatBothBucketsHaveCutAlike(t *testing.T) {
+	for name, pick := range map[string]func(s *site, vault bucket.Bucket) string{
+		"pack": func(s *site, vault bucket.Bucket) string { return s.packOf(vault, "old") },
+		"run": func(s *site, vault bucket.Bucket) string {
+			source, runs := s.objects(s.Bucket), s.objects(vault)
+			maps.DeleteFunc(runs, func(key, object string) bool {
+				return isPack(object) || source[key] != object || !strings.Contains(object, "middle")
+			})
+			return slices.Max(slices.Collect(maps.Keys(runs)))
+		},
+	} {
+		repeat := func(t *testing.T) (backingUp, restoring error) {
+			aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 2 << 10}, func(s *site) {
+				s.put("old", "old")
+				for i := range 300 {
+					op := fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFLNK | 0o777, Target: "other"}
+					if i == 150 {
+						op.Target = "middle"
+					}
+					must(s.worker.Create(s.ctx, root, op))
+				}
+				s.flush()
+				vault := s.NewBucket()
+				s.mustBackUp(restore.BackupOptions{Target: vault})
+				key := pick(s, vault)
+				for _, b := range []bucket.Bucket{s.Bucket, vault} {
+					s.alter(b, key, func(object []byte) []byte { return object[:len(object)/4] })
+				}
+				_, _, backingUp = s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
+				_, restoring = s.tryRestore(vault, "")
+			})
+			return backingUp, restoring
+		}
+		t.Run(name, func(t *testing.T) {
+			if err, _ := repeat(t); err == nil || !strings.Contains(err.Error(), "is damaged, so no backup was made") {
+				t.Errorf("the backup gives %v", err)
+			}
+			defer restore.RuleKnownSizes.Omit()()
+			if backingUp, restoring := repeat(t); backingUp != nil || restoring == nil {
+				t.Errorf("without the rule the backup gives %v, and its restore %v", backingUp, restoring)
+			}
+		})
+	}
+}
+
 // tally counts the bytes that are read.
 type tally struct {
 	bucket.Bucket

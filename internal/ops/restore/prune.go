@@ -190,5 +190,5 @@ func eachListed(ctx context.Context, objects *tier.Tier, c *catalog, id ident.Sh
 	for _, run := range store.Runs() {
 		visit(run, true)
 	}
-	return namespace.View{Map: store.Waiting(ctx)}.EachPack(func(pack chunk.Object) { visit(pack, false) })
+	return namespace.View{Map: store.Waiting(ctx)}.EachPack(func(pack chunk.Object, _ int64) { visit(pack, false) })
 }

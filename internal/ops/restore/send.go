@@ -7,14 +7,18 @@ import (
 	"slices"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
+// RuleKnownSizes finds an object that both buckets have cut to the same length.
+var RuleKnownSizes = rule.Declare("a backup passes over no object that is shorter than its checkpoint says")
+
 // send is the sender of a backup. Other backups share the vault's objects, and may need other parts of them. So the vault's copy is
 // judged by its own checksums, and only a copy that has lost nothing replaces it.
 func (b backup) send(ctx context.Context, s *shard, needs *inventory, object chunk.Object, held int64) (sent bool, _ error) {
-	if held > 0 && held == needs.sizes[object] && !b.verify && !b.turn.faulty[tier.Key(s.id, object)] {
+	if !b.verify && b.seemsWhole(s, needs, object) {
 		return false, nil
 	} else if _, isPack := needs.packs[object]; isPack {
 		return b.sendPack(ctx, s, needs, object, held)
@@ -25,6 +29,12 @@ func (b backup) send(ctx context.Context, s *shard, needs *inventory, object chu
 		}
 	}
 	return true, s.copyRun(ctx, needs, object)
+}
+
+// seemsWhole reports whether nothing speaks against the vault's copy of an object, short of reading it. The source's may be cut too.
+func (b backup) seemsWhole(s *shard, needs *inventory, object chunk.Object) bool {
+	held := needs.held[object]
+	return held > 0 && held == needs.sizes[object] && (held >= needs.listed[object] || !RuleKnownSizes.Kept()) && !b.turn.faulty[tier.Key(s.id, object)]
 }
 
 func (b backup) sendPack(ctx context.Context, s *shard, needs *inventory, pack chunk.Object, held int64) (sent bool, err error) {

@@ -47,8 +47,8 @@ type inventory struct {
 	packs map[chunk.Object][]namespace.Placement
 	// sizes has those of the source's objects, and held those of the target's.
 	sizes, held map[chunk.Object]int64
-	// listed has all the packs of a backup's checkpoint, needed or not.
-	listed map[chunk.Object]bool
+	// listed has all the packs of a backup's checkpoint, needed or not, each with the least size that it can have.
+	listed map[chunk.Object]int64
 }
 
 func (p *Plan) newShard(id ident.Shard) *shard {
@@ -135,9 +135,9 @@ func (s *shard) readState(ctx context.Context, needs *inventory) error {
 	return err
 }
 
-func packsIn(state namespace.Map) (map[chunk.Object]bool, error) {
-	packs := map[chunk.Object]bool{}
-	return packs, namespace.View{Map: state}.EachPack(func(pack chunk.Object) { packs[pack] = true })
+func packsIn(state namespace.Map) (map[chunk.Object]int64, error) {
+	packs := map[chunk.Object]int64{}
+	return packs, namespace.View{Map: state}.EachPack(func(pack chunk.Object, data int64) { packs[pack] = tier.LeastPackSize(data) })
 }
 
 func describe(damage error) string {

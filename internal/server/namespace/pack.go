@@ -112,10 +112,10 @@ func (v View) NeedsPack(pack chunk.Object) (bool, error) {
 	return use != nil, err
 }
 
-// EachPack visits all that the state needs.
-func (v View) EachPack(visit func(chunk.Object)) error {
-	return v.Map.Scan(key(classPack), key(classPack+1), func(key string, _ []byte) bool {
-		visit(chunk.Object{Epoch: ident.Epoch(number(key, 0)), Seq: uint32(number(key, 1))})
+// EachPack visits all that the state needs. Each was stored with at least so many bytes of chunks.
+func (v View) EachPack(visit func(pack chunk.Object, data int64)) error {
+	return each(v.Map, key(classPack), key(classPack+1), func(key string, use packUse) bool {
+		visit(chunk.Object{Epoch: ident.Epoch(number(key, 0)), Seq: uint32(number(key, 1))}, use.Stored)
 		return true
 	})
 }

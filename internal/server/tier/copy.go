@@ -24,6 +24,21 @@ func (t *Tier) Sizes(ctx context.Context, shard ident.Shard, wanted ...chunk.Obj
 	return s.sizes, err
 }
 
+// HasRunsOf reports whether a listing shows each of the snapshot's runs with room for all its rows and its parity. A seal may follow.
+func (s *Snapshot) HasRunsOf(sizes map[chunk.Object]int64) bool {
+	for r := range s.runs {
+		if sizes[r.Object] < int64(r.sizeWithParity()) {
+			return false
+		}
+	}
+	return true
+}
+
+// LeastPackSize returns the size of a pack with so many bytes of chunks, but for its index and all labels after the first.
+func LeastPackSize(data int64) int64 {
+	return int64(recordHeadSize + chunk.StoredSize(int(data)) + packTrailerSize)
+}
+
 // CopyRun checks one of the snapshot's runs, mends what its parity allows, and stores it in another tier's bucket.
 // It fails with wire.Corrupt, and stores nothing, if any of the run's keys is lost.
 func (s *Snapshot) CopyRun(ctx context.Context, object chunk.Object, to *Tier) error {
