@@ -23,6 +23,18 @@ The driver keeps no list of volumes. A mount's name is a digest of the credentia
 It was the plan. But it binds by running `mount` with a path, and the driver is root on the host while a pod can turn any name into a link between a check and that call. `openat2`, `open_tree`, `mount_setattr` and `move_mount` have no such gap,
 and no moment at which a read-only volume is writable. Its clean-up also calls `stat` on the target, which waits while the cluster is away.
 
+## When a mount's credential changes
+The name of a mount stood for its credential, and [`remount --credential`](replacing-a-credential.md) broke that. A tester, a model, found three ways.
+
+| what happened | now |
+| --- | --- |
+| After a rotation on the host, a new pod with the revoked secret was bound to the mount that had the new one. | The mount makes the file `replaced` before it switches. The driver passes over such a mount, to the digest of its digest. |
+| With no folder, `remount --credential` gave the farm's credential to a contractor's mount too, which then outlived its revocation. | It leaves out the driver's mounts. |
+| User 0 in any pod could restart the shared mount, and give it a credential that soon ended. | Every mount refuses a caller in a PID namespace below its own, unless that has `CAP_SYS_ADMIN` over the machine. |
+
+Refusing all replacements would have been shorter, but a long job could then not outlast its credential. Trying each pod's secret on the cluster would still bind it to a mount that ignores a later revocation.
+A restart that is refused leaves the file, which costs only a second mount. A pod with `hostPID` is not told from the host, and its user 0 can signal the mount anyway.
+
 ## What is left out
 - **A controller.** A farm shares folders that exist. Nothing is provisioned.
 - **Staging.** The kubelet stages each volume, and not inline ones. What is shared here is the credential.

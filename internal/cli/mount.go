@@ -112,6 +112,8 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	flags.BoolVar(&o.NoExec, "noexec", false, "refuse to run programs from the tree")
 	flags.StringVar(&o.Source, "source", "", "the `name` that the table of mounts shows")
 	flags.Lookup("source").Hidden = true
+	flags.StringVar(&o.MarkReplaced, "mark-replaced", "", "the `file` to make before the credential is replaced")
+	flags.Lookup("mark-replaced").Hidden = true
 	flags.StringVar(&logPath, "log-file", "/var/log/shoal-mount.log", "with --detach: the `file` that the log is added to")
 	d.addFlags(cmd)
 	return addTimeout(cmd, 30*time.Second)

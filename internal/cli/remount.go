@@ -14,6 +14,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/ops/csidriver"
 )
 
 func remountCommand() *cobra.Command {
@@ -28,7 +29,7 @@ and its credential. If the new program cannot start, or cannot reach the cluster
 
 With --credential they also go on with that credential, which must have the same cluster, role, project and squashing as
 theirs. Do that before the old one expires or is revoked. With no folder, it goes only to the mounts that this user has
-made. Put it also where the next mount will look for it, as after a reboot.`,
+made, and to none of "shoal csi". Put it also where the next mount will look for it, as after a reboot.`,
 		Example: `  shoal remount
   shoal remount /mnt/shoal --credential /etc/shoal/client.pem`,
 		RunE: func(cmd *cobra.Command, dirs []string) (err error) {
@@ -62,13 +63,18 @@ made. Put it also where the next mount will look for it, as after a reboot.`,
 }
 
 // mountedFolders returns one folder of each mount. Bind mounts come after the mount that they show. Any user can make a
-// mount that looks like Shoal's, so a secret is for onlyOwn.
+// mount that looks like Shoal's, so a secret is for onlyOwn. That leaves out the driver's mounts too, whose credentials their pods have chosen.
 func mountedFolders(onlyOwn bool) (dirs []string, _ error) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(mount.Type))
 	if err != nil {
 		return nil, err
 	}
 	seen := map[[2]int]bool{}
+	for _, m := range mounts {
+		if onlyOwn && csidriver.IsSharedMount(m.Mountpoint) {
+			seen[[2]int{m.Major, m.Minor}] = true
+		}
+	}
 	for _, m := range mounts {
 		if onlyOwn && !slices.Contains(strings.Split(m.VFSOptions, ","), fmt.Sprint("user_id=", os.Geteuid())) {
 			continue
@@ -78,7 +84,7 @@ func mountedFolders(onlyOwn bool) (dirs []string, _ error) {
 		}
 	}
 	if len(dirs) == 0 && len(mounts) > 0 {
-		return nil, errors.New("other users have made all the mounts on this machine: name the folder of one that is to have the credential")
+		return nil, errors.New("other users or `shoal csi` have made all the mounts on this machine: name the folder of one that is to have the credential")
 	} else if len(dirs) == 0 {
 		return nil, errors.New("nothing is mounted on this machine: use `shoal mount`")
 	}

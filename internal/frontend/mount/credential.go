@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -33,6 +34,7 @@ func (h *holder) pem() []byte {
 // only ever has one credential, and the keeper needs to know nothing. After a crash in between, the successor has it too.
 type replacer struct {
 	state *State
+	mark  string // is Options.MarkReplaced
 	turn  sync.Mutex
 }
 
@@ -54,6 +56,11 @@ func (r *replacer) replace(ctx context.Context, own holder, pem []byte) error {
 	}
 	if err := level.ReplacedCredential.Check(offered); err != nil {
 		return err
+	}
+	if r.mark != "" {
+		if err := os.WriteFile(r.mark, nil, 0o600); err != nil {
+			return err
+		}
 	}
 	replaced := holder{Replacement: pem, FirstSerial: cmp.Or(own.FirstSerial, old.Identity().Serial)}
 	if err := r.state.changeIdentity(func(id *identity) { id.holder = replaced }); err != nil {

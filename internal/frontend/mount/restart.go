@@ -154,7 +154,7 @@ func sendRestart(folder int, credential *creds.Credential) error {
 	case unix.ENOTTY, unix.ENOSYS:
 		return errors.New(tooOld)
 	case unix.EPERM:
-		return errors.New("only root and the user who mounted it may do that")
+		return errors.New("only root and the user who mounted it may do that, and not from a container")
 	default:
 		return errno
 	}
@@ -169,7 +169,7 @@ func (fs *fileSystem) ioctl(r *request, _ *node) error {
 	switch {
 	case in.Cmd != restartCommand && in.Cmd != replaceCommand || fs.state.link == nil:
 		return unix.ENOTTY
-	case r.Uid != 0 && r.Uid != uint32(os.Getuid()):
+	case r.Uid != 0 && r.Uid != uint32(os.Getuid()), thread.ID(r.Pid).IsContained():
 		return unix.EPERM
 	}
 	var out struct {

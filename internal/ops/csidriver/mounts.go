@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -31,7 +32,13 @@ const (
 	treeName       = "tree"
 	credentialName = "credential.pem"
 	servedByName   = "served-by" // The file holds the digest of the program that serves the mount.
+	replacedName   = "replaced"  // The mount makes this file before it takes another credential.
 )
+
+var sharedMountPath = regexp.MustCompile(`/mounts/[0-9a-f]{32}/` + treeName + `$`)
+
+// IsSharedMount reports whether a mount point is one in a driver's state folder.
+func IsSharedMount(dir string) bool { return sharedMountPath.MatchString(dir) }
 
 var errNotMounted = errors.New("the tree was not mounted")
 
@@ -99,8 +106,7 @@ func (m *mounts) named(name string) *sharedMount {
 // use calls bind with the folder on which a credential's tree is mounted. The mount's name covers the private key, so a
 // copy of somebody's certificate leads to no mount of theirs. It also covers the flags, so new flags reach new pods.
 func (m *mounts) use(ctx context.Context, credential *creds.Credential, bind func(tree string) error) error {
-	digest := sha256.Sum256(fmt.Appendf(credential.PEM(), "%q", m.MountFlags))
-	s, err := m.takeTurn(ctx, fmt.Sprintf("%x", digest[:16]))
+	s, err := m.takeUnreplaced(ctx, sha256.Sum256(fmt.Appendf(credential.PEM(), "%q", m.MountFlags)))
 	if err != nil {
 		return err
 	}
@@ -112,6 +118,23 @@ func (m *mounts) use(ctx context.Context, credential *creds.Credential, bind fun
 		}
 	}
 	return bind(s.path(treeName))
+}
+
+// takeUnreplaced takes the turn of a mount that still has the credential of its name, so the nodes judge a new pod by its own
+// secret. A mount that has been given another only keeps the pods that it has.
+func (m *mounts) takeUnreplaced(ctx context.Context, digest [sha256.Size]byte) (*sharedMount, error) {
+	for ; ; digest = sha256.Sum256(digest[:]) {
+		s, err := m.takeTurn(ctx, fmt.Sprintf("%x", digest[:16]))
+		if err != nil {
+			return nil, err
+		} else if _, err = os.Lstat(s.path(replacedName)); errors.Is(err, fs.ErrNotExist) {
+			return s, nil
+		}
+		s.turn.Release(1)
+		if err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (m *mounts) takeTurn(ctx context.Context, name string) (*sharedMount, error) {
@@ -136,7 +159,8 @@ func (m *mounts) start(ctx context.Context, s *sharedMount, credential *creds.Cr
 	} else if err := errors.Join(os.WriteFile(s.path(credentialName), credential.PEM(), 0o600), m.noteProgram(s)); err != nil {
 		return err
 	}
-	args := []string{"mount", tree, "--detach", "--credential", s.path(credentialName), "--protect-folder=false"} // No job can reach the bare folder.
+	args := []string{"mount", tree, "--detach", "--credential", s.path(credentialName), "--mark-replaced", s.path(replacedName),
+		"--protect-folder=false"} // No job can reach the bare folder.
 	command := exec.CommandContext(ctx, m.program.path, append(args, m.MountFlags...)...)
 	command.Cancel = func() error { return command.Process.Signal(unix.SIGTERM) } // It then ends what it has started.
 	if output, err := command.CombinedOutput(); err != nil {
@@ -204,7 +228,7 @@ func (m *mounts) dropIfIdle(s *sharedMount) error {
 	} else if err := unmount(s.path(treeName)); err != nil {
 		return err
 	}
-	for _, name := range []string{treeName, credentialName, servedByName, ""} { // RemoveAll would empty a tree that was still mounted.
+	for _, name := range []string{treeName, credentialName, servedByName, replacedName, ""} { // RemoveAll would empty a tree that was still mounted.
 		if err := os.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

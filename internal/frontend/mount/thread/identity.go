@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -65,6 +67,16 @@ func (id ID) User(uid, gid uint32) (user fsop.User, seen bool) {
 	gids, gidErr := id.read("gid_map")
 	user.CapUIDs, user.CapGIDs = mappedIDs(uids, outside), mappedIDs(gids, outside)
 	return user, err == nil && gidErr == nil
+}
+
+// IsContained reports whether a thread is known to be in a PID namespace below this process's, with no power over the machine.
+func (id ID) IsContained() bool {
+	status, _ := id.read("status") // One that cannot be seen is in no namespace below.
+	if len(bytes.Fields(field(status, "NSpid"))) < 2 {
+		return false
+	}
+	uids, _ := id.read("uid_map") // A kernel with no user namespaces has no maps.
+	return number(field(status, "CapEff"), 16)&(1<<unix.CAP_SYS_ADMIN) == 0 || !bytes.Equal(bytes.TrimSpace(uids), ownUIDMap())
 }
 
 // The columns of a map have a user namespace's ids as they are known inside it, and to a reader outside.
