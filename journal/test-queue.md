@@ -75,7 +75,7 @@ By 0.5.0 `.ci/run` took 26 minutes. The listed tests used 17,900 processor-secon
 | **Run simulations in the reservations that go unused.** | Real tests wait only for each other, and simulations fill the machine up to the average use. |
 | Give simulations `SCHED_IDLE`, or a slice of 100 ms. | Not needed. Two processes exchanged messages beside four busy loops on their four cores, in two runs. At niceness 19 the p99 of the delay was 0.4 ms, and with no loops 0.4 to 0.5. `SCHED_IDLE` gave 0.2 and 1.9. The long slice gave 0.1, but would also hold up a simulation's own collector. |
 | `GOGC=400` for simulations. | It saved 4 and 9% of two tests' processor time, which is too near the noise. A second trial gave 0 to 9%. |
-| **`GOGC=300`, and no race detector in the arithmetic of handshakes.** | Together they saved 8% and 7% of two tests' time, in two runs each. Leaving it out of all TLS, hashing and compression saved 13 to 16%, but would hide races on the buffers that Shoal hands to those. |
+| **`GOGC=300`**, and no race detector in the arithmetic of handshakes (94215a32). | Together they saved 8% and 7% of two tests' time, in two runs each. We took that arithmetic to share no memory with Shoal, but a reader staged a race on a buffer that is being hashed, and it went unseen. So only the first stays. |
 | One thread for each simulation. | It saved a quarter of the same two tests' time, but goroutines would no longer overlap. That is a weaker check. |
 | Make the simulations cheaper. | Their profile is flat: heartbeats, probes and TLS, which the race detector makes seven to ten times dearer. |
 | **Generate code in parallel.** | 66 s became 3. |

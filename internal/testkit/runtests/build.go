@@ -85,7 +85,7 @@ func build(ctx context.Context, dir string, patterns []string, race bool) ([]tes
 			continue
 		}
 		// One command compiles what the programs share, so that the links below can run side by side.
-		shared := []string{"list", "-export", "-test", "-deps", raceFlag(withRace), plainArithmetic, module + "cmd/shoal"}
+		shared := []string{"list", "-export", "-test", "-deps", raceFlag(withRace), module + "cmd/shoal"}
 		for _, p := range programs {
 			if p.race == withRace {
 				shared = append(shared, module+p.pkg)
@@ -95,7 +95,7 @@ func build(ctx context.Context, dir string, patterns []string, race bool) ([]tes
 			return nil, err
 		}
 		shoal := filepath.Join(dir, variable, "shoal")
-		if _, err := output(exec.CommandContext(ctx, "go", "build", raceFlag(withRace), plainArithmetic, "-o", shoal, module+"cmd/shoal")); err != nil {
+		if _, err := output(exec.CommandContext(ctx, "go", "build", raceFlag(withRace), "-o", shoal, module+"cmd/shoal")); err != nil {
 			return nil, err
 		}
 		env = append(env, variable+"="+shoal)
@@ -147,7 +147,7 @@ func plan(ctx context.Context, dir string, patterns []string, race bool) ([]*pro
 }
 
 func (p *program) linkAndList(ctx context.Context) ([]test, error) {
-	if _, err := output(exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", raceFlag(p.race), plainArithmetic, "-o", p.path, module+p.pkg)); err != nil {
+	if _, err := output(exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", raceFlag(p.race), "-o", p.path, module+p.pkg)); err != nil {
 		return nil, err
 	}
 	list := exec.CommandContext(ctx, p.path, "-test.list", "^(Test|Fuzz|Example)")
@@ -159,9 +159,6 @@ func (p *program) linkAndList(ctx context.Context) ([]test, error) {
 	}
 	return tests, err
 }
-
-// plainArithmetic keeps the race detector out of the arithmetic of handshakes, which shares no memory with Shoal's code.
-const plainArithmetic = "-gcflags=crypto/internal/fips140/...=-race=false"
 
 func raceFlag(race bool) string { return fmt.Sprint("-race=", race) }
 
