@@ -72,3 +72,8 @@ Six nodes ran on that quiet machine, in three rounds of new clusters. MooseFS's 
 
 **Both goals are missed:** `cp` has 0.49 of MooseFS's speed, and 0.86 with the option, against 0.7 and 1. Strides start the disk on each part of a large write while the next is copied. They gained in one row and lost in another, so they were left out.
 A chain of 8 MiB also waits 4 ms for the kernel to copy requests that are already written, 3 ms for `cp` to read, and about 5 ms to fill its pipeline. Answering each request as its own piece is saved would hide part of that, but pieces would then outlive the request that began them.
+
+## Counting a long write's pieces
+
+With five shapes, the test that each piece is made once failed 8 runs of 8 on a starved machine, with up to six round trips too many. We blamed a flush, and then pieces that were refused out of turn, but a count of those was zero.
+A trace of the requests showed the cause. The test's files were called `frame0` to `frame4`, so the mount took them for a sequence and kept looking for the next. They now have letters for names.

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,8 +30,8 @@ func longBuffer(t *testing.T, text string, into int) []byte {
 
 func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
 	m := newMeter(t)
-	for i, c := range []struct{ length, into, pieces int }{{fusedev.MaxIO + 1, 0, 2}, {2 * fusedev.MaxIO, 100, 3}, {10*fusedev.MaxIO + 5, 4000, 11}} {
-		name := fmt.Sprint("frame", i)
+	for i, c := range []struct{ length, into, pieces int }{{fusedev.MaxIO + 1, 0, 2}, {2 * fusedev.MaxIO, 100, 3}, {8 * fusedev.MaxIO, 0, 8}, {8 * fusedev.MaxIO, 100, 9}, {17*fusedev.MaxIO + 5, 4000, 18}} {
+		name := string(rune('a' + i)) // Numbered names would be a sequence, which the mount follows with requests of its own.
 		f := m.open(name, os.O_RDWR|os.O_CREATE)
 		writeAt(t, f, 0, "head")
 		buffer := longBuffer(t, randomText(1, c.length), c.into)

@@ -144,6 +144,13 @@ func (f farm) twoOfEachZone() (names []ident.NodeName, stranded int) {
 }
 
 func TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed(t *testing.T) {
+	t.Run("soon", func(t *testing.T) { strandShards(t, 20*time.Second) })
+	t.Run("after the owners' read-ahead", func(t *testing.T) { strandShards(t, 65*time.Second) })
+}
+
+// strandShards expects a count only once the minute of the owners' read-ahead is over. Until then, any of them may be readable.
+func strandShards(t *testing.T, wait time.Duration) {
+	t.Helper()
 	onFarm(t, func(f farm) {
 		leavers, stranded := f.twoOfEachZone()
 		for _, name := range f.Names(simcluster.AllNodes) {
@@ -162,13 +169,13 @@ func TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed(t *testing.T) {
 		for _, name := range leavers {
 			f.Kill(simcluster.Target(name))
 		}
-		time.Sleep(65 * time.Second) // by which the packs that had been read are given up, and the minute of the owners' read-ahead is over
+		time.Sleep(wait) // by which the packs that had been read are given up
 		for _, name := range f.Names(simcluster.AllNodes) {
 			f.SetProxy(name, func(int) error { return nil })
 		}
 		time.Sleep(20 * time.Second)
 		status := f.agree()
-		if status.UnreadableShards != stranded || status.UnreadableShards != status.UnservedShards || !strings.Contains(fmt.Sprint(status.Waiting), "waiting for node n") {
+		if wait > time.Minute && status.UnreadableShards != stranded || status.UnreadableShards != status.UnservedShards || !strings.Contains(fmt.Sprint(status.Waiting), "waiting for node n") {
 			f.Errorf("%d of %d unserved shards cannot be read, not %d, and wait so: %q", status.UnreadableShards, status.UnservedShards, stranded, status.Waiting)
 		}
 

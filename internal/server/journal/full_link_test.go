@@ -57,7 +57,7 @@ func TestOnAFullLinkNoWriteIsPassedForLong(t *testing.T) {
 		ctx, began := w.within(time.Minute), time.Now()
 		var lastOfBusy, firstOfLate atomic.Int64 // times of admission
 		write := func(from ident.Client) {
-			late := time.Since(began) > longestPassed
+			late := time.Since(began) > min(longestPassed, 2*time.Second)
 			release := must(l.Admit(ctx, from, size))
 			if now := int64(time.Since(began)); from == 1 {
 				lastOfBusy.Store(now)

@@ -183,7 +183,7 @@ func TestEachRequestIsAnsweredAsShiftsComeAndGo(t *testing.T) {
 	for seed := range uint64(6) {
 		callers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 0))
-			for range 500 {
+			for i := 0; i < 500 || seed == 0 && min(both[0].polled.Load(), both[1].polled.Load()) == 0; i++ {
 				op, how := Getattr, uint64(answerAtOnce)
 				if draw := random.IntN(100); draw < 3 {
 					how += uint64(draw)
