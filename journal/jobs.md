@@ -30,3 +30,8 @@ One run on three cores, with 3 nodes and one mount. The neighbour writes and rem
 | 256 KiB | 3.3 ms | 300 ms | 3.8 ms | 958 and 99 |
 
 The second job kept 25 MiB/s against a limit of 10, which is the price of the bound of 2 s.
+
+## Two operators at once
+
+A tester, a model, ran `top --json` beside an open live page. A job of 1 MiB/s showed as absent, or as 0.4 to 10 MiB/s. A mount counted for one window at a time, and a node gave that count to every open window, whatever its length.
+Each window now has an id, and a mount counts for each. Mounts and nodes of 0.5.0 have no ids, and behave as before.

@@ -18,7 +18,8 @@ import (
 // jobs counts each program's requests while an operator watches, and delays those of whoever has been slowed.
 type jobs struct {
 	fs     *fileSystem
-	round  atomic.Pointer[jobRound]
+	rounds sync.Map     // It has a *jobRound for each window that is open.
+	open   atomic.Int32 // counts those, so that a request need not look while nobody watches
 	brakes brakes
 }
 
@@ -31,13 +32,13 @@ type jobRound struct {
 
 // admit comes before each request is handled.
 func (j *jobs) admit(r *request) {
-	round, slowing := j.round.Load(), len(j.fs.client.Policy().Slowings) > 0
-	if round == nil && !slowing || r.Pid == 0 {
+	counting, slowing := j.open.Load() > 0, len(j.fs.client.Policy().Slowings) > 0
+	if !counting && !slowing || r.Pid == 0 {
 		return
 	}
 	work, mayWait := j.workOf(r)
-	if round != nil {
-		round.add(r, j.folderOf(r), &work)
+	for _, round := range j.rounds.Range {
+		round.(*jobRound).add(r, j.folderOf(r), &work)
 	}
 	if slowing && !isOwn(r) {
 		j.brakes.apply(j.fs, r, int(work.Read+work.Written), mayWait)
@@ -111,13 +112,15 @@ func (round *jobRound) programOf(caller thread.ID) fsop.Job {
 }
 
 // count is the client's fsclient.JobCounter. A program's lesser folders are added up, so that none hides by using many.
-func (j *jobs) count(ctx context.Context, length time.Duration) (all []fsop.Job) {
+func (j *jobs) count(ctx context.Context, window uint64, length time.Duration) (all []fsop.Job) {
 	round := &jobRound{counts: map[fsop.Job]*fsop.Job{}}
-	if !j.round.CompareAndSwap(nil, round) {
+	if _, counting := j.rounds.LoadOrStore(window, round); counting {
 		return nil
 	}
+	j.open.Add(1)
 	_ = clock.Sleep(ctx, length) // nobody is told if ctx has ended
-	j.round.Store(nil)
+	j.open.Add(-1)
+	j.rounds.Delete(window)
 	round.mu.Lock()
 	defer round.mu.Unlock()
 	for _, job := range round.counts {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,7 @@ func (c *Cluster) Top(ctx context.Context, window time.Duration) (*Top, error) {
 
 // Observe is Top for the nodes of a status.
 func (c *Cluster) Observe(ctx context.Context, status *Status, window control.Window) (*Top, error) {
+	window.ID = rand.Uint64()
 	counting, cancel := context.WithTimeout(ctx, window.Length+findTimeout)
 	defer cancel()
 	counted := make([]*control.Activity, len(status.Nodes))

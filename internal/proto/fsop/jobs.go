@@ -25,10 +25,14 @@ const MaxJobs = 64
 type CountJobs struct {
 	ReportTo string
 	For      time.Duration
+	Window   uint64 // is the same from all nodes that one operator has asked
 }
 
 // JobReport has the busiest jobs of one mount.
-type JobReport struct{ Jobs []Job }
+type JobReport struct {
+	Jobs   []Job
+	Window uint64 // of the CountJobs, or zero from release 0.5.0
+}
 
 // Job is what one user's program has asked of a mount in one folder.
 type Job struct {

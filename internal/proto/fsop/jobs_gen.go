@@ -14,10 +14,11 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z CountJobs) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.ReportTo)
 	o = msgp.AppendDuration(o, z.For)
+	o = msgp.AppendUint64(o, z.Window)
 	return
 }
 
@@ -46,6 +47,14 @@ func (z *CountJobs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -60,7 +69,7 @@ func (z *CountJobs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CountJobs) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ReportTo) + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.ReportTo) + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
@@ -187,8 +196,8 @@ func (z *Job) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JobReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Jobs)))
 	for za0001 := range z.Jobs {
 		o, err = z.Jobs[za0001].MarshalMsg(o)
@@ -197,6 +206,7 @@ func (z *JobReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Window)
 	return
 }
 
@@ -234,6 +244,14 @@ func (z *JobReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -252,5 +270,6 @@ func (z *JobReport) Msgsize() (s int) {
 	for za0001 := range z.Jobs {
 		s += z.Jobs[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }

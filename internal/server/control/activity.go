@@ -23,6 +23,8 @@ type Window struct {
 	Length time.Duration
 	// OnlySums asks Observe for one client, which is the sum of all. A node of 0.5.0 ignores it.
 	OnlySums bool
+	// ID keeps the mounts' counts for this window apart from those for another that overlaps it. Release 0.5.0 has none.
+	ID uint64
 }
 
 // Activity is what a node counted in a Window.

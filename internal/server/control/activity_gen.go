@@ -326,10 +326,11 @@ func (z *FolderActivity) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendDuration(o, z.Length)
 	o = msgp.AppendBool(o, z.OnlySums)
+	o = msgp.AppendUint64(o, z.ID)
 	return
 }
 
@@ -358,6 +359,14 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -372,6 +381,6 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Window) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }

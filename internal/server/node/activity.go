@@ -27,9 +27,9 @@ func (n *Node) observe(ctx context.Context, _ creds.Identity, window *control.Wi
 		}
 		return &control.Activity{Clients: []control.ClientActivity{sum}}, nil, err
 	}
-	stopCounting, stopGathering := p.host.CountFolders(), p.jobs.gather()
+	stopCounting, stopGathering := p.host.CountFolders(), p.jobs.gather(window.ID)
 	if length > 0 {
-		p.server.NotifyAll(&fsop.CountJobs{ReportTo: n.addr, For: length})
+		p.server.NotifyAll(&fsop.CountJobs{ReportTo: n.addr, For: length, Window: window.ID})
 	}
 	clients, err := p.countClients(ctx, length)
 	activity := &control.Activity{Clients: clients}

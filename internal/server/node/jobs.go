@@ -21,17 +21,20 @@ const (
 	longestProgram = 32
 )
 
-// jobReports passes the mounts' reports to each window that is open.
+// jobReports passes the mounts' reports to the windows that have asked for them.
 type jobReports struct {
 	mu      sync.Mutex
 	windows []*jobWindow
 }
 
-type jobWindow struct{ byClient map[string][]fsop.Job }
+type jobWindow struct {
+	id       uint64
+	byClient map[string][]fsop.Job
+}
 
 // gather opens a window, until stop is called.
-func (j *jobReports) gather() (stop func() []fsop.Job) {
-	window := &jobWindow{map[string][]fsop.Job{}}
+func (j *jobReports) gather(id uint64) (stop func() []fsop.Job) {
+	window := &jobWindow{id, map[string][]fsop.Job{}}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.windows = append(j.windows, window)
@@ -53,7 +56,9 @@ func (j *jobReports) take(ctx context.Context, _ creds.Identity, report *fsop.Jo
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, window := range j.windows {
-		window.byClient[client] = jobs
+		if report.Window == window.id || report.Window == 0 {
+			window.byClient[client] = jobs
+		}
 	}
 	return &wire.Empty{}, nil, nil
 }
