@@ -24,6 +24,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -324,39 +325,56 @@ func TestTheLastCopyOfAPackNeedsEachRule(t *testing.T) {
 	}
 }
 
-// Neither bucket shows the other's copy to be wrong, and a repeat has no need to read either.
+// oldRun returns a run in the middle of the first backup that repeatAfterDamage makes.
+func oldRun(s *site, vault bucket.Bucket) string {
+	source, runs := s.objects(s.Bucket), s.objects(vault)
+	maps.DeleteFunc(runs, func(key, object string) bool {
+		return isPack(object) || source[key] != object || !strings.Contains(object, "middle")
+	})
+	return slices.Max(slices.Collect(maps.Keys(runs)))
+}
+
+// repeatAfterDamage damages one object alike in both buckets, between two backups. Neither bucket then shows the other's
+// copy to be wrong, and a repeat has no need to read either.
+func repeatAfterDamage(t *testing.T, pick func(*site, bucket.Bucket) string, damage func([]byte) []byte) (backingUp, restoring error) {
+	t.Helper()
+	aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 2 << 10}, func(s *site) {
+		s.put("old", "old")
+		for i := range 300 {
+			op := fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFLNK | 0o777, Target: "other"}
+			if i == 150 {
+				op.Target = "middle"
+			}
+			must(s.worker.Create(s.ctx, root, op))
+		}
+		s.flush()
+		vault := s.NewBucket()
+		s.mustBackUp(restore.BackupOptions{Target: vault})
+		key := pick(s, vault)
+		for _, b := range []bucket.Bucket{s.Bucket, vault} {
+			s.alter(b, key, damage)
+		}
+		_, _, backingUp = s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
+		_, restoring = s.tryRestore(vault, "")
+	})
+	return backingUp, restoring
+}
+
+func TestARepeatRefusesARunThatBothBucketsHaveSpoiled(t *testing.T) {
+	knownbug.Open(t, "B60", "the backup has succeeded")
+	spoil := func(object []byte) []byte { return bytes.ReplaceAll(object, []byte("middle"), []byte("muddle")) }
+	if backingUp, restoring := repeatAfterDamage(t, oldRun, spoil); backingUp == nil && restoring != nil {
+		t.Errorf("the backup has succeeded, and its restore gives %v", restoring)
+	}
+}
+
 func TestARepeatRefusesAnObjectThatBothBucketsHaveCutAlike(t *testing.T) {
 	for name, pick := range map[string]func(s *site, vault bucket.Bucket) string{
 		"pack": func(s *site, vault bucket.Bucket) string { return s.packOf(vault, "old") },
-		"run": func(s *site, vault bucket.Bucket) string {
-			source, runs := s.objects(s.Bucket), s.objects(vault)
-			maps.DeleteFunc(runs, func(key, object string) bool {
-				return isPack(object) || source[key] != object || !strings.Contains(object, "middle")
-			})
-			return slices.Max(slices.Collect(maps.Keys(runs)))
-		},
+		"run":  oldRun,
 	} {
 		repeat := func(t *testing.T) (backingUp, restoring error) {
-			aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 2 << 10}, func(s *site) {
-				s.put("old", "old")
-				for i := range 300 {
-					op := fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFLNK | 0o777, Target: "other"}
-					if i == 150 {
-						op.Target = "middle"
-					}
-					must(s.worker.Create(s.ctx, root, op))
-				}
-				s.flush()
-				vault := s.NewBucket()
-				s.mustBackUp(restore.BackupOptions{Target: vault})
-				key := pick(s, vault)
-				for _, b := range []bucket.Bucket{s.Bucket, vault} {
-					s.alter(b, key, func(object []byte) []byte { return object[:len(object)/4] })
-				}
-				_, _, backingUp = s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
-				_, restoring = s.tryRestore(vault, "")
-			})
-			return backingUp, restoring
+			return repeatAfterDamage(t, pick, func(object []byte) []byte { return object[:len(object)/4] })
 		}
 		t.Run(name, func(t *testing.T) {
 			if err, _ := repeat(t); err == nil || !strings.Contains(err.Error(), "is damaged, so no backup was made") {
