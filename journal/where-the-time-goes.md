@@ -98,3 +98,44 @@ No day node was taken out of service, where 0.5.0 lost one before the run and on
 
 **The questions.** The second table had one resize, at a rate that nobody had set against the peak. What is six nodes' peak of whole tasks now, beside 8371325a's on the same machines? At 80% of it, what do five pooled resizes cost, with a large backlog in one shrink and a crash in another?
 One machine cannot say, since there 60 nodes take processors from the workers, and the links are a model. The layout is the same 99 machines, the fewest on which the load has not starved itself.
+
+**The hosts were far busier than before,** and withheld 36 to 50% of the processor time that was wanted in the windows that we checked. Bare round trips took 6.5 ms, against 2 to 4 in the earlier tables, and some syncs half a second. So this table cannot be set beside those.
+
+**Six nodes' peak** was 8.8 tasks a second on 552b7ef8, in one run of 70 s. A node sent 165 MB/s, where bare TCP had just given 193 on average, and from 83 to 309.
+We have no fair figure for 8371325a. Before two starved machines were replaced, it did 6.4 with one of them starved, and the new code about 5.3 with both.
+
+The night then ran a16aae7c at 6.8 tasks a second for 27 minutes, with 200 mounts and 3,800 Go clients.
+
+| | took | the limit | over it | half, 90% and the last of the machines | typical and slowest 1% | the machines were | the last were last because |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A steady task | 15.4 s, the mean | 7.8 s | 2.0 | | 12.5 s, 45.1 s | Day nodes 40% computing and 17% stolen, workers 28% and 17% | They wrote a frame in 8 KiB pieces |
+| One write | 14.5 ms, the mean | 7.2 ms | 2.0 | | 13.5 ms, 93 ms | waiting: writes are 72% of the mounts' time | Bare round trips had a p99 of 44 to 80 ms |
+| The third growing | 40 s | 12 s | 3.3 | 40, 41, 41 s | a task 24.4 s, 69.6 s | Night machines 48% computing, workers 28% stolen | Shards move in waves |
+| The third shrink | 16 s | 4 s, for 4 GB unflushed | 4 | 8, 15, 15 s | 11.6 s, 51.9 s | as when steady | The last machine lost 30% of its processors |
+| The shrink with 20 GiB unflushed | 116 s | 18 s | 6.4 | 22, 145, 148 s | 22.6 s, 97.1 s | Bare round trips between day nodes took 16 ms, and writes waited for journal room | Day nodes went on trading shards |
+
+The limit of a task counts 860 writes and 256 tiles. Bare round trips were timed beside the load, so they include queues that it made.
+
+| p99 against steady | 1 | 2 | 3 | 4, with the backlog | 5 | pooled | Go clients, pooled |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Growing | 2.22 | 1.83 | 1.54 | 1.47 | 1.56 | **1.54** | 2.07 |
+| Shrinking | 2.72 | 1.40 | 1.15 | 2.15 | 1.37 | **2.12** | 3.33 |
+
+**The goal of 1.1 is missed, and this run cannot say by how much on calm hosts.** The steady window had only 462 tasks, since a day node was taken out of service in it. Nodes were taken out 79 times, and those windows gave 2.26.
+Most of each growing is scored among them. The pooled growing also counts the return of the node that crashed. Four drains took only 15 to 34 s, probably because a fault makes a shrink skip its preparation, so they do not test that.
+The crash was planned for the fifth shrink, but came 14 s after that drain had ended. Its windows gave 1.37 and 1.24.
+
+**Nothing was corrupt or lost, and no call failed. Two gates did not hold.**
+
+- Go clients had 18 calls of over 10 s, in the shrink with the backlog. The longest took 10.5 s, and those that were traced waited at one day node. The mounts' longest call took 8.8 s.
+- `merge` reported 32 stale reads, each begun 100 to 139 ms after another machine knew of a newer version. It allows 100 ms between clocks.
+
+**We take the stale reads for drifting clocks.** For each pair of machines, we took the latest that one had asked for an old version after the other knew of a new one. That is a lower bound on the difference of their clocks.
+A stale read would tend to make such bounds add up to more than zero around some cycle of machines. In each stretch of 200 s no cycle did, and the nearest was 14 ms short. So one offset for each machine explains every answer.
+The largest bound also grew steadily, from 67 ms at the start to 139 at the end, and no machine saw a stale read by its own clock. That is strong evidence but no proof, since the recorders do not measure their clocks' offsets. They should.
+
+### What stands in the way now
+
+- A write is still two round trips where the limit has one.
+- On hosts like these, the rules that take a slow node out fire every 20 s. Whether they then help or harm has not been measured.
+- The main number needs hosts that steal nothing.
