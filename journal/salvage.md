@@ -107,6 +107,8 @@ The judge was wrong. It chose what to demand from the configuration at the first
 Of a shard that has lost such a takeover it demands all that the watermarks show to be committed, and of any other just what it did. Then 35 of 35 runs passed, and 8 of them met the case.
 `disaster.TestAnExcusedSalvageMustKeepWhatTheWatermarksShowCommitted` shows that the new demand can fail. This seed does not: a salvage that was made to keep only the checkpoint there passed 84 runs, probably because the checkpoint is seldom older than the watermarks in it.
 
+A second reader found the new check looser than the old, in a case that the guarantees allow. It excused everything where no watermark gave a time, and now excuses nothing there. It still also excuses a takeover that a surviving replica shows to have started, where a salvage could be certain.
+
 | Passed over | Why |
 | --- | --- |
 | Demand nothing of such a shard but its bound | A salvage that keeps less and says so would pass |

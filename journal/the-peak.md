@@ -28,7 +28,7 @@ Bare TCP let a node send 244 MB/s on average, but from 116 to 370.
 
 So all three grow about as the links do. Bare TCP was timed with all 24 sending at once, and to one machine each, which is why six nodes could pass it. Four fifths of the bytes came from the cache disks. A node used 1.3 cores for its reads, half of that in the tunnel, so four cores are enough.
 
-**A quarter of what the nodes sent was never read.** Every large read was then a run of 4 MiB, and read-ahead overshot its end. Studios mostly read such files whole, so the workload now does that in half of its visits, and reads a run in an eighth. The waste is still a fault of the client.
+**A quarter of what the nodes sent was never read.** Every large read was then a run of 4 MiB, and read-ahead overshot its end. Studios mostly read such files whole, so the workload now does that in half of its visits, and reads a run in an eighth. The waste was still a fault of the client, which since 0b338220 reads ahead only as far as earlier runs have gone.
 
 At 195 MB/s a node, the peak needs more than the 96 nodes that we had planned. The next run has 168, so that three quarters of them could nearly carry it.
 
@@ -64,3 +64,5 @@ So the links were the limit. Bare TCP, timed for 8 s just after the machines had
 - **Our load fell short of frames.** Nine of the 150 shares of render night were ready too late, and 57 ended early when a process had filled its part of too small a `--frame-room`. Thirteen more could not audit, since their only address was a drained node's. So only 71 audited their frames, and the last two minutes had about 3,700 clients.
 - **Nodes were taken out of service 99 times,** and 16 of the last 125 were out at the end. In 68 of those the reason given was a slow journal. Two such machines had really lost most of their processors. Another's bare syncs took 0.4 ms, and only its link was full.
 - **The warm-up failed the gate badly,** with 164 calls of up to 70 s. One store machine was starved, so the objects that it held trickled, for every node alike. We first suspected the fetching from an old owner's journal, and read that code in vain.
+
+Two changes followed, and neither has been run at this size. A read that waits behind a trickle asks another zone (5efd6c29), and a busy node that carries its share is harder to take out of service (3993427a, b2916a88).

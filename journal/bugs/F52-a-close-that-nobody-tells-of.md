@@ -10,7 +10,7 @@
 
 - A successor hands those drafts to the tellers as soon as it has adopted the open files. It passes over the file of a create that it is about to replay, which would otherwise count as finished while it is empty.
 - A draft stays while the word of its close is on its way, even if its write is in the bucket. A write that overtakes such a word makes the draft untold again. Both gaps were found by reading.
-- The kernel drops the queued releases at an unmount, which can include the last close's. The mount now tells of each handle that has had a successful `close(2)`. At first only the process knew that, and the new test of restarts lost its last frame in 3 runs of 11. So the handle's record has it too. The close may have been of a duplicate before `umount -fl`, which then counts like a killed job. So it publishes nothing: a file in a `--when-read-only` folder is given up, and waits for a `chmod` or the command.
+- The kernel drops the queued releases at an unmount, which can include the last close's. The mount now tells of each handle that has had a successful `close(2)`. At first only the process knew that, and the new test of restarts lost its last frame in 3 runs of 11. So the handle's record has it too. A reader saw that a shell closes a duplicate before its job writes, so a later write now cancels the close. One after the last write and before `umount -fl` still counts, as a killed job does. So it publishes nothing: a file in a `--when-read-only` folder is given up, and waits for a `chmod` or the command.
 
 **What is left.** To have a close wait for its word would cost each file a commit. A client that ends waits 1 s for its last words. To wait for longer would hold up every unmount in an outage, and any bound leaves the gap. The owner could drop the name of a client that has gone, but it cannot tell a finished file from one that was cut off.
 

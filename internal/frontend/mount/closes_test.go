@@ -77,6 +77,11 @@ func TestAForcedUnmountFinishesNoOpenFile(t *testing.T) {
 	needRoot(t)
 	a, b := twoMounts(t)
 	writeAt(t, b.open("frame", os.O_WRONLY|os.O_CREATE), 0, "half")
+	redirected := b.open("redirected", os.O_WRONLY|os.O_CREATE) // as by a shell, which closes a duplicate first
+	duplicate, err := unix.Dup(int(redirected.Fd()))
+	must(t, err)
+	must(t, unix.Close(duplicate))
+	writeAt(t, redirected, 0, "half")
 	must(t, unix.Unmount(b.dir, unix.MNT_FORCE|unix.MNT_DETACH))
 	must(t, b.process.Wait())
 	wantFinished(t, a)

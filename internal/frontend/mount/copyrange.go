@@ -29,6 +29,7 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 	if from == nil || to == nil {
 		return unix.EOPNOTSUPP // The kernel then copies by itself.
 	}
+	to.writesOn()
 	to.node.lockPassed(r)
 	if err := to.checkSaved(r.Context()); err != nil {
 		return err

@@ -42,7 +42,9 @@ func (j *judgement) allowForSecondLoss(c *config.Config) error {
 }
 
 func (j *judgement) demandOnlyCommitted(shard ident.Shard, series watermark.Series) {
-	j.journaled[shard] = earliest(j.journaled[shard], series.Before(series.Committed.Pos))
+	if committed := series.Before(series.Committed.Pos); !committed.IsZero() { // Without a mark, nothing is excused.
+		j.journaled[shard] = earliest(j.journaled[shard], committed)
+	}
 }
 
 // hasLostTakeover reports whether enough replicas are lost to have committed a takeover of a segment that is still open.
