@@ -201,6 +201,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 
 ## Leads that nobody has followed
 
+- [Leads that testers of 0.6.0 left open](leads-0.6.0.md)
 - [Leads on speed and scale](leads-speed.md)
 - [Leads on flushing, the bucket and the cache](leads-bucket.md)
 - [Leads in the mount's reads, writes and mappings](leads-data.md)
