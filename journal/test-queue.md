@@ -87,11 +87,13 @@ We had expected 18,500 processor-seconds, and so under 10 minutes of tests. That
 | 9a319848, beside other work on half the cores | 100 to 200 | 33 minutes | 27,400 | One of 3,051, [in a checker](bugs/C31-a-short-soak-drops-its-first-samples.md) |
 | 2298894d, beside other work on a third | 60 to 260 | 23 minutes | 26,600 | One of 3,126, [in virtual time](bugs/V22-zone-copies-push-out-a-hot-set.md) |
 | 482a6554, alone | only its own | 19 minutes, of which 2 came before the first test | 26,900 | None of 3,138 |
+| 94215a32, beside eight developers | 130 to 200 | 41 minutes | 25,800 | One of 3,381, [in the watcher](watching.md) |
+| 4a2c3f86, nearly alone, with a warm build cache | only its own | 14 minutes | 20,700 | None of 3,448 |
 
 `-record` has a flaw now. A simulation that gives way takes longer, so it seems to use fewer processors than it can, and gets a smaller share next time. For the tests of over 30 processor-seconds, `costs.txt` keeps the earlier ratio where that was higher.
 
 ## What is left
 
-The goal is 15 minutes. The tests kept 26 of the 32 cores busy on average, so packing them perfectly would still leave 16. Only less work can reach it. The dearest simulations wait out long outages under the race detector.
+The goal is 15 minutes, which the last run met. It used a fifth less processor time than those before, and `GOGC` explains at most half of that. The host may have been quieter. The tests keep 27 of the 32 cores busy on average, so only less work can make that safe. The dearest simulations wait out long outages under the race detector.
 
 The mount's tests still have over a hundred sleeps. Those that stage a race should wait for an event. Most wait for a state inside the mount, so each needs a gate of its own.
