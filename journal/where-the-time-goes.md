@@ -139,3 +139,8 @@ The largest bound also grew steadily, from 67 ms at the start to 139 at the end,
 - A write is still two round trips where the limit has one.
 - On hosts like these, the rules that take a slow node out fire every 20 s. Whether they then help or harm has not been measured.
 - The main number needs hosts that steal nothing.
+
+## The fourth table: the release, with clocks held together
+
+**The questions.** Are there stale reads once the machines' clocks are held together, and do those clocks really drift as much as the third table supposed? On one machine all processes share a clock, so it cannot say.
+And what does the release's code gain on 8371325a in the main job at full size, with several resizes of each on the same machines? The layout is the same 99 machines.
