@@ -20,7 +20,9 @@ A mount that crashes now has more closes untold, so its successor tells of each 
 | A folder keeps 16 subfolders. | Shots that a script makes, with a few small files in each |
 | A subtree takes no folder past 1,024 inodes. | A large installation, which thousands of workers will read cold |
 
-**A change of nothing is free within a tick** (`fsclient/ticks.go`). POSIX has `chmod` and `chown` set the change time even if all else stays, so the first such call must commit. But a local disk's clock moves in ticks of up to 10 ms.
+## A change of nothing
+
+Commit 6a0f2294 made one free within a tick, and that was removed before the release. POSIX has `chmod` and `chown` set the change time even if all else stays, so the first such call must commit. But a local disk's clock moves in ticks of up to 10 ms.
 
 | Option | Verdict |
 | --- | --- |
@@ -28,10 +30,11 @@ A mount that crashes now has more closes untold, so its successor tells of each 
 | Answer before the commit. | A failover could take back a change time that others had seen. |
 | The owner logs nothing within a tick. | It saves only the sync. The round trip stays, and without a record the client's leases are not renewed. This is reasoned. |
 | The client compares the change time with its clock. | It would trust two machines' clocks. |
-| **The client counts from when it sent the change that set the time.** | This is kept. The lease shows that nobody else has changed the inode since. |
+| The client counts from when it sent the change that set the time. | It was built. The lease showed that nobody else had changed the inode since. |
 
-Each reply says whether the audit log is off, and while it is on every call goes to the owner. `TestWhatAClientTakesForAChangeOfNothingIsOne` holds the client's test against the owner's rules.
-Linux 6.13 and later give a finer time once somebody has looked at the old one. A mount cannot do that, since it does not see each `stat`.
+We had guessed that no program could tell this from a coarse clock. But all files of a local disk share one clock, so a later change never gets an earlier time.
+Here a program could create a file, have a stamp made, and `chmod` the file, whose change time was then older than the stamp's. A backup that picks files by `find -cnewer` compares just those two.
+A client does not hear of other clients' stamps, so it cannot rule that out. Linux 6.13 and later also give a finer time once somebody has looked at the old one, and a mount does not see each `stat`.
 
 ## Why the cached look-ups of `chmod -R` are slow
 

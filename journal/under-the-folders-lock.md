@@ -96,7 +96,7 @@ The request itself cannot go. A timeout would let `stat` show old times, since t
 ## Source trees
 
 With round trips of 2 ms, `tar x`, `cp -r`, `rm -r`, `git clone`, `rsync -a` and `chmod -R` each wait for one early commit for each call that changes something. In all but `rm -r` of another worker's tree, over 97% are early.
-The one needless commit was `rsync`'s `fchmod` of its new file to the mode that it has, a sixth of its commits. [A change of nothing](small-files.md) is now free within a tick of a create too.
+The one needless commit was `rsync`'s `fchmod` of its new file to the mode that it has, a sixth of its commits. [To spare a change of nothing](small-files.md#a-change-of-nothing) gave wrong times, and was undone.
 
 G13 stays. The first `chown` of each entry must set a change time that other workers see and that outlives a failover, and that is a commit.
 

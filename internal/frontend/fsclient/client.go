@@ -131,7 +131,6 @@ type Client struct {
 
 	forecast  forecast
 	trees     smallTrees
-	ticks     ticks
 	removals  removals
 	drafts    drafts
 	sequences sequences

@@ -199,9 +199,6 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	if len(payload) >= largeMessage {
 		c.writeLeases.carried.Store(int64(c.clock.Now()))
 	}
-	if !ticket.Retry {
-		c.ticks.note(d.change, reply, now)
-	}
 	if reply.Contended && c.background != nil {
 		c.background.noteContended(c.clock.Now())
 	}

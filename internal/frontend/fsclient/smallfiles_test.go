@@ -11,7 +11,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
-	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -136,62 +135,15 @@ func TestASuccessorTellsOfTheClosesThatWereBeingGathered(t *testing.T) {
 	})
 }
 
-func TestAChangeOfNothingIsFreeOnlyWithinATickOfTheClientsOwn(t *testing.T) {
+// No local disk gives a later change an earlier time, however coarse its clock is.
+func TestAChangeOfNothingIsLaterThanAStampMadeBeforeIt(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
-		file, owner := p.create(ctx, "file", nil).Ino(), fsop.User{UID: 7, GID: 7}
-		chown := fsop.SetAttr{Ino: file, UID: new(uint32(7)), GID: new(uint32(7))}
-		chmod := fsop.SetAttr{Ino: file, Mode: new(uint32(0o644))}
-		isFree := func(between func(), user fsop.User, op fsop.SetAttr, want error) bool {
-			time.Sleep(time.Second)
-			must(p.a.SetAttr(ctx, root, chmod))
-			_, _, err := p.a.Stat(ctx, file)
-			p.want(err, nil)
-			must(p.a.SetAttr(ctx, root, chown))
-			between()
-			began := time.Now()
-			return requestsOf(p.a, func() {
-				set, err := p.a.SetAttr(ctx, user, op)
-				p.want(err, want)
-				if seen, _, _ := p.b.Stat(ctx, file); err == nil && (seen.Attr != set || began.Sub(time.Unix(0, int64(set.Ctime))) > fsop.Tick) {
-					p.Errorf("a change at %d gave %+v, and another client sees %+v", began.UnixNano(), set, seen.Attr)
-				}
-			}) == 0
-		}
-		atOnce := func() {}
-		if !isFree(atOnce, owner, chmod, nil) || !isFree(atOnce, root, chown, nil) {
-			p.Error("a change of nothing has sent a request")
-		}
-		for name, free := range map[string]bool{
-			"a tick later":  isFree(func() { time.Sleep(fsop.Tick) }, owner, chmod, nil),
-			"by a stranger": isFree(atOnce, fsop.User{UID: 8, GID: 8}, chmod, syscall.EPERM),
-			"of the mode":   isFree(atOnce, owner, fsop.SetAttr{Ino: file, Mode: new(uint32(0o600))}, nil),
-			"of the time":   isFree(atOnce, owner, fsop.SetAttr{Ino: file, MtimeNow: true}, nil),
-			"after another client's": isFree(func() {
-				must(p.b.SetAttr(ctx, root, fsop.SetAttr{Ino: file, Mode: new(uint32(0o600))}))
-			}, owner, chmod, nil),
-		} {
-			if free {
-				p.Errorf("a change %s has sent no request", name)
-			}
-		}
-		p.want(p.cluster.Admin().ChangePolicy(ctx, config.PolicyChange{Audit: new(true)}), nil)
-		if isFree(atOnce, owner, chmod, nil) {
-			p.Error("a chmod has passed the audit log by")
-		}
-	})
-}
-
-func TestAChangeOfNothingIsFreeWithinATickOfACreate(t *testing.T) {
-	withPair(t, func(ctx context.Context, p pair) {
-		for pause, requests := range map[time.Duration]uint64{0: 0, fsop.Tick: 1} {
-			made := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: pause.String(), Mode: syscall.S_IFREG | 0o600}))
-			time.Sleep(pause)
-			var set fsop.Attr
-			sent := requestsOf(p.a, func() { set = must(p.a.SetAttr(ctx, root, fsop.SetAttr{Ino: made.Ino, Mode: new(uint32(0o600))})) })
-			seen, _, err := p.b.Stat(ctx, made.Ino)
-			if p.want(err, nil); sent != requests || seen.Attr != set || set.Ctime > made.Ctime != (requests > 0) {
-				p.Errorf("%v after %+v, %d requests gave %+v, and another client sees %+v", pause, made, sent, set, seen.Attr)
-			}
+		made := must(p.a.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "file", Mode: syscall.S_IFREG | 0o600}))
+		time.Sleep(time.Millisecond)
+		stamp := must(p.b.Create(ctx, root, fsop.Create{Dir: ident.Root, Name: "stamp", Mode: syscall.S_IFREG | 0o600}))
+		time.Sleep(time.Millisecond)
+		if set := must(p.a.SetAttr(ctx, root, fsop.SetAttr{Ino: made.Ino, Mode: new(uint32(0o600))})); set.Ctime <= stamp.Ctime {
+			p.Errorf("a chmod has left the change time at %d, after a stamp of %d", set.Ctime, stamp.Ctime)
 		}
 	})
 }

@@ -16,8 +16,6 @@ type Reply struct {
 	Renewal *Renewal
 	// Contended tells a client in the Background that the node has lately taken other changes.
 	Contended bool
-	// Unaudited says that the audit log is off. A node of 0.5.0 never says so.
-	Unaudited bool
 }
 
 // Renewal leases to a change's maker, with the change applied, the keys that it held and surrendered, and what is new.

@@ -189,7 +189,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		if asked := req.LeaseWrites; asked != nil && asked.Unsaved { // The lease is visible, so nobody else can get the size now.
 			answer.Result.Alone = !o.leases.HeldByOthers(fsop.SizeKey(asked.Ino), req.Ticket.Client)
 		}
-		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal, Contended: contended, Unaudited: m.unaudited}, cmp.Or(err, answer.Err()))
+		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal, Contended: contended}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {
 		o.commits.SettleLater(unsettled, finish)

@@ -25,7 +25,6 @@ type maker struct {
 	owner     *owner
 	ticket    fsop.Ticket
 	unrenewed bool // as in fsop.Write
-	unaudited bool // as in fsop.Reply
 	// answer is set by the proposal's Build, and is nil if the record does not answer the client.
 	answer *namespace.Answer
 	// renewal is set once the record has its position.
@@ -44,7 +43,7 @@ func newMaker(o *owner, req *namespace.Request) *maker {
 	unrenewed := req.Write != nil && req.Write.Unrenewed
 	return &maker{
 		Maker: lease.Maker{Client: req.Ticket.Client, Surrendered: req.Surrendered},
-		owner: o, ticket: req.Ticket, unrenewed: unrenewed, unaudited: !o.host.config.Load().Policy.Audit,
+		owner: o, ticket: req.Ticket, unrenewed: unrenewed,
 	}
 }
 
@@ -58,7 +57,7 @@ func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
 	m.renewal = m.renew(r, t)
 	early := m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r)
 	if m.early = r.MayBeEarly(); early {
-		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal, Unaudited: m.unaudited}).MarshalMsg(nil) // Appending plain fields cannot fail.
+		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
 	}
 }
