@@ -1,10 +1,22 @@
-# The kernel's size lags behind a truncation that overtakes a long write (open)
+# The kernel's size lags behind a truncation that overtakes a long write
 
 **Found by** a tester of long writes, a model.
 
 **How it showed.** One worker wrote 8 MiB in one call, at idle priority. Another truncated the file to 5 bytes as soon as it saw them all. After both calls had returned, `FIONREAD` on the first briefly gave the old size. It took no fault, and release 0.5.0 does the same.
 
-**Cause,** by reading only. The kernel raises its size when the caller takes a write's reply. A revocation waits only so long for that (`awaitLanding`), and does not wait for the requests that were written ahead and are yet to be answered. The mount lowers the size afterwards, but `FIONREAD` does not ask.
-So it is neither [A15](A15-offset-after-a-racing-append.md), which is about an append's offset, nor [A25](A25-a-mapped-files-truncation-shows-late.md), which needs a write lease. No fix has been tried.
+**Cause.** The kernel raises its size as a write returns, and nothing can come between that and the caller's next call. So only the truncation can wait, and there were two ways in which it did not.
 
-**Test.** `mount.TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken` depends on luck, and runs only on request. The way round is `fstat`.
+1. The write had been answered, and its caller was slow. The revocation waited only 500 ms for that.
+2. The writer's mount heard of the truncation before it had the write's answer, as it does whenever a third mount is slow to confirm. The revocation then saw nothing to wait for. This needs no long write, and `fallocate` and `copy_file_range` had it too.
+
+**Fix** (`mount/truncationraces.go`). The revocation waits for both, for up to half a lease in all.
+
+| Option for the second | Verdict |
+| --- | --- |
+| Wait for every unanswered change that reaches past the new size. | One that comes after the announced change is answered only once that is confirmed. Two appenders would wait for each other. |
+| Ask again until the change shows. | Each append to a shared log would cost the other appenders more round trips. |
+| **The request for the lease says that a change is unanswered, and the owner looks among that client's stored answers.** | It needs no more messages and no more state, and holds through a failover. An owner of 0.5.0 ignores it. |
+
+**What remains** is what [posix.md](../../docs/reference/posix.md#what-the-kernel-makes-impossible) says of faults: a writer or a third mount that stalls for over 1.5 s, or a long write whose next request fails after the truncation. A revocation that waited longer would lose its mount's leases.
+
+**Tests.** `mount.TestATruncationWaitsForAnUnansweredChangeThatItOvertakes` and `TestATruncationWaitsForASlowCallerThatItOvertakes` stage the two ways.

@@ -26,6 +26,13 @@ func (c *Client) LeaseSize(ctx context.Context, file ident.Ino) (fsop.Attr, Leas
 	return c.insist(ctx, fsop.LeaseSize, fsop.SizeKey(file))
 }
 
+// LeaseSizeBesideChange is LeaseSize while a change that was sent after a DataVersion has no answer. It also reports whether
+// that has been made, and the file cut shorter since. An owner of 0.5.0 never says so.
+func (c *Client) LeaseSizeBesideChange(ctx context.Context, file ident.Ino, after ident.Pos) (_ fsop.Attr, _ Lease, overtaken bool, _ error) {
+	reply, held, err := c.insistBeside(ctx, fsop.LeaseSize, fsop.SizeKey(file), after)
+	return reply.Inode.Attr, held, reply.Overtaken, err
+}
+
 // LeaseOwners is LeaseSize for a directory.
 func (c *Client) LeaseOwners(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, error) {
 	if attr, held := c.spareOwners(dir); held != (Lease{}) {
@@ -74,13 +81,18 @@ func (c *Client) AwaitFollowers(ctx context.Context, dir ident.Ino) error {
 }
 
 func (c *Client) insist(ctx context.Context, method wire.Method[fsop.InodeRequest, fsop.StatReply], key fsop.Key) (fsop.Attr, Lease, error) {
-	reply, granted, err := callLeased(ctx, c, method, key.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: key.Ino},
+	reply, held, err := c.insistBeside(ctx, method, key, 0)
+	return reply.Inode.Attr, held, err
+}
+
+func (c *Client) insistBeside(ctx context.Context, method wire.Method[fsop.InodeRequest, fsop.StatReply], key fsop.Key, changingAfter ident.Pos) (*fsop.StatReply, Lease, error) {
+	reply, granted, err := callLeased(ctx, c, method, key.Ino.Shard(), &fsop.InodeRequest{Holder: c.id, Ino: key.Ino, ChangingAfter: changingAfter},
 		func(r *fsop.StatReply) fsop.Grant { return r.Grant })
 	if err != nil {
-		return fsop.Attr{}, Lease{}, err
+		return &fsop.StatReply{}, Lease{}, err
 	}
 	keepPacked(&c.meta.contents, &reply.Inode, granted.Lease(fsop.DataKey(key.Ino)))
-	return reply.Inode.Attr, granted.Lease(key), nil
+	return reply, granted.Lease(key), nil
 }
 
 // CachedAttr is Stat that sends no message. The lease is none unless the cache may answer.

@@ -63,6 +63,15 @@ type chain struct {
 	buffer *[chainBytes]byte
 }
 
+func (c *chain) length() (total uint64) {
+	if c != nil {
+		for _, piece := range c.pieces {
+			total += uint64(len(piece.Data))
+		}
+	}
+	return total
+}
+
 // mayChain must allow each chain, since only a successor of this release can take one over.
 func (ops *writeOps) mayChain() bool {
 	return ops.client.MayChain() && ops.state.noteLevel(ops.client.Level())

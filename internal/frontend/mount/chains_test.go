@@ -16,7 +16,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // longBuffer returns bytes that begin so far into a page.
@@ -160,7 +159,6 @@ func TestAMountGoesBackToThePreviousReleaseOnlyUntilTheUpgradeIsFinalized(t *tes
 
 // The write's replies raise the kernel's size, though the other mount has truncated the file since its pieces were made.
 func TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken(t *testing.T) {
-	knownbug.OnRequest(t, "A59")
 	a, b := twoMounts(t)
 	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0)
 	rival := a.open("frame", os.O_WRONLY)

@@ -61,7 +61,7 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 	written := earlier
 	if earlier.Bytes > 0 || len(data) > 0 {
 		to.node.changers.addAnyone()
-		change := fileChange{bytes: true, resizes: true, reached: &written.End, locked: true}
+		change := fileChange{bytes: true, resizes: true, reach: in.OffOut + max(uint64(len(data)), c.length()), reached: &written.End, locked: true}
 		if _, err := fs.changeFile(r, to.node, change, func() (_ fsop.Attr, err error) {
 			if c.pieces != nil {
 				written, err = c.write(r, to, userOf(r), in.OffOut)

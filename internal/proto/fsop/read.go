@@ -44,12 +44,17 @@ type InodeRequest struct {
 	// Ahead says that no program has asked for the file. The owner then gives EAGAIN in place of recalling a write lease,
 	// whose holder would lose its writes if it were cut off just now. It needs level.StatAhead.
 	Ahead bool
+	// ChangingAfter, unless it is zero, is the DataVersion after which the holder has sent a change that it has no answer to.
+	// Only LeaseSize heeds it.
+	ChangingAfter ident.Pos
 }
 
 // StatReply may grant KindAttr, KindAccess of a directory, and KindData if that was asked for.
 type StatReply struct {
 	Inode Inode
 	Grant Grant
+	// Overtaken says that a change of the holder's has been made since ChangingAfter, and left the file longer than it is now.
+	Overtaken bool
 }
 
 // ListRequest asks for the entries with a cookie above After.

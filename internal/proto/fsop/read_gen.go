@@ -346,8 +346,8 @@ func (z *FreshRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -361,6 +361,11 @@ func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Data)
 	o = msgp.AppendBool(o, z.Walks)
 	o = msgp.AppendBool(o, z.Ahead)
+	o, err = z.ChangingAfter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ChangingAfter")
+		return
+	}
 	return
 }
 
@@ -413,6 +418,14 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ChangingAfter.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangingAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -427,7 +440,7 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InodeRequest) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Holder.Msgsize() + z.Ino.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.ChangingAfter.Msgsize()
 	return
 }
 
@@ -1375,8 +1388,8 @@ func (z *ReadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StatReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -1387,6 +1400,7 @@ func (z *StatReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Grant")
 		return
 	}
+	o = msgp.AppendBool(o, z.Overtaken)
 	return
 }
 
@@ -1415,6 +1429,14 @@ func (z *StatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Overtaken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overtaken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1429,7 +1451,7 @@ func (z *StatReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StatReply) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + z.Grant.Msgsize()
+	s = 1 + z.Inode.Msgsize() + z.Grant.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -123,6 +123,9 @@ func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fs
 		if err == nil {
 			err = v.Current(&inode.Attr, req.Holder)
 		}
+		if err == nil && req.ChangingAfter != 0 {
+			reply.Overtaken, err = v.Overtaken(req.Holder, &inode.Attr, req.ChangingAfter)
+		}
 		if err != nil || isLate(v) {
 			return err
 		}
