@@ -3,13 +3,16 @@ package mount
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -19,8 +22,16 @@ import (
 // The kernel sends a long write one request at a time, and each would wait for its commit. So a request also writes the next
 // few, from the caller's memory, as one fsclient chain. It is answered once all are durable, and they are then only answered,
 // as in ahead.go. Nothing is answered before it is saved.
+//
+// The kernel counts only the requests that it has sent. So nothing is written ahead unless those are sure to come: see isSteady.
+
+// RuleLoneWriters keeps a write from landing more than it reports.
+var RuleLoneWriters = rule.Declare("only a process that is alone with its file has pieces written ahead")
 
 const (
+	// chainsEndWithin bounds a stopping mount's wait for the rest of the calls that have been written ahead.
+	chainsEndWithin = 3 * time.Second
+
 	chainBytes = fsclient.MaxChain * fusedev.MaxIO
 	// mostChainBytes bounds the memory of all chains. Past it, a request is written alone.
 	mostChainBytes = 64 << 20
@@ -32,10 +43,14 @@ const _ = uint(fusedev.MostFurtherNotes - (fsclient.MaxChain - 1))
 var chainBuffers = sync.Pool{New: func() any { return new([chainBytes]byte) }}
 
 // chainRoom counts the chains that may yet begin.
-type chainRoom struct{ free atomic.Int64 }
+type chainRoom struct {
+	all  int64
+	free atomic.Int64
+}
 
 func (c *chainRoom) enable(opts *Options) {
-	c.free.Store(min(cmp.Or(opts.WriteBytes/2, mostChainBytes), mostChainBytes) / chainBytes)
+	c.all = min(cmp.Or(opts.WriteBytes/2, mostChainBytes), mostChainBytes) / chainBytes
+	c.free.Store(c.all)
 }
 
 // take gives a chain its buffer, or reports false. release must follow, and does nothing without a buffer.
@@ -97,7 +112,7 @@ func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
 	}
 	length := min(start+lengthOf(t)-w.in.Offset, w.length()+chainBytes-fusedev.MaxIO)
 	savesLater := ops.saver.limit != 0 && w.in.Flags&unix.O_DSYNC == 0
-	if savesLater || !ops.mayChain() || !w.Thread().MayGrowFilesTo(w.in.Offset+length) || isFollowed(w.request) {
+	if savesLater || !ops.mayChain() || !ops.isSteady(w, c, length) || !w.Thread().MayGrowFilesTo(w.in.Offset+length) || isFollowed(w.request) {
 		return nil
 	} else if !ops.chainRoom.take(c) {
 		return nil
@@ -106,13 +121,45 @@ func (ops *writeOps) loadChain(w *writeRequest, t *thread.Transfer) *chain {
 	for part := range slices.Chunk(c.buffer[w.length():length], fusedev.MaxIO) {
 		c.pieces = append(c.pieces, fsclient.Piece{Data: part})
 	}
-	if !ops.loadPieces(w, c) {
+	if ops.stopping.Load() || !ops.loadPieces(w, c) { // A stop that comes later sees the room taken.
 		ops.chainRoom.release(c)
 		return nil
 	}
 	c.pieces[0].Data = w.data
 	c.addReceipts(w.request)
 	return c
+}
+
+// isSteady reports whether nobody can end a call within the next so many bytes, and leave somebody with too small a count. Another
+// thread could unmap the buffer, and anyone could truncate a file that backs it. A killed caller learns nothing, but whoever
+// shares its descriptor would see the offset. The request's own bytes show that the kernel may read their mapping.
+func (ops *writeOps) isSteady(w *writeRequest, c *chain, length uint64) bool {
+	if RuleLoneWriters.Kept() && (ops.handle(w.in.Fh).openedBy != w.Thread() || !w.Thread().IsAlone()) {
+		return false
+	}
+	at := c.call.Buffers[0].From + w.in.Offset - c.start
+	return w.Thread().AnonymousUntil(at+w.length()-1) >= at+length
+}
+
+// awaitChains is for a mount that is stopping, and would refuse the requests whose bytes it has written.
+func (ops *writeOps) awaitChains() {
+	for began := time.Now(); ops.hasChains() && time.Since(began) < chainsEndWithin; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (ops *writeOps) hasChains() bool {
+	if ops.chainRoom.free.Load() < ops.chainRoom.all { // A chain leaves its record before it gives back its room.
+		return true
+	}
+	ops.mu.RLock()
+	all := slices.Collect(maps.Values(ops.nodes))
+	ops.mu.RUnlock()
+	return slices.ContainsFunc(all, func(n *node) bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.ahead != nil && n.writable > 0 && n.ahead.Length > fusedev.MaxIO && !n.ahead.Caller.HasEnded()
+	})
 }
 
 func (c *chain) addReceipts(r *request) {

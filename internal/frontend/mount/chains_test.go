@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -49,20 +50,83 @@ func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
 }
 
 func TestALongWriteEndsWhereItsBufferDoes(t *testing.T) {
-	a, b := twoMounts(t)
+	a, b := twoMounts(t, mount.RuleLoneWriters)
 	const readable = 3 * fusedev.MaxIO
 	text := randomText(1, 6*fusedev.MaxIO)
 	buffer := longBuffer(t, text, 0)
 	must(t, unix.Mprotect(buffer[readable:readable+fusedev.MaxIO], unix.PROT_NONE))
-	written, err := unix.Write(int(a.open("frame", os.O_WRONLY|os.O_CREATE).Fd()), buffer)
+	written, err := unix.Write(int(b.open("frame", os.O_WRONLY|os.O_CREATE).Fd()), buffer)
 	must(t, err)
 	wantEqual(t, "the count", written, readable)
-	b.wantContent("frame", text[:readable])
+	a.wantContent("frame", text[:readable])
+}
+
+// wantCountLanded disturbs a write of 8 MiB between its first two requests.
+func wantCountLanded(a, b folder, buffer []byte, disturb func()) {
+	f, written := b.open("frame", os.O_WRONLY|os.O_CREATE), 0
+	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() (err error) {
+		written, err = unix.Write(int(f.Fd()), buffer)
+		return err
+	})
+	disturb()
+	must(a.t, finish())
+	wantEqual(a.t, "the size", a.stat("frame").Size, int64(written))
+}
+
+func TestALongWriteLandsItsCountThoughAnotherThreadTakesItsBuffer(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	buffer := longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0)
+	wantCountLanded(a, b, buffer, func() { must(t, unix.Mprotect(buffer[3*fusedev.MaxIO:], unix.PROT_NONE)) })
+}
+
+func TestALongWriteLandsItsCountThoughItsSourceIsTruncated(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLoneWriters)
+	source, err := os.Create(filepath.Join(t.TempDir(), "source"))
+	must(t, err)
+	defer source.Close()
+	must(t, source.Truncate(8*fusedev.MaxIO))
+	buffer, err := unix.Mmap(int(source.Fd()), 0, 8*fusedev.MaxIO, unix.PROT_READ, unix.MAP_PRIVATE)
+	must(t, err)
+	defer func() { must(t, unix.Munmap(buffer)) }()
+	wantCountLanded(a, b, buffer, func() { must(t, source.Truncate(3*fusedev.MaxIO)) })
+}
+
+func TestALongWriteLandsItsCountThoughItsMountIsStopped(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLoneWriters)
+	fd, err := unix.Open(b.path("frame"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+	must(t, err)
+	defer func() { _ = unix.Close(fd) }() // The mount is gone.
+	buffer, written := longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0), 0
+	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() (err error) {
+		written, err = unix.Write(fd, buffer)
+		return err
+	})
+	b.signal(t, unix.SIGTERM)
+	time.Sleep(100 * time.Millisecond)
+	must(t, finish())
+	must(t, b.process.Wait())
+	wantEqual(t, "the size", a.stat("frame").Size, int64(written))
+}
+
+// Whoever shares a killed writer's descriptor goes on at its offset, which counts only the requests that were answered.
+func TestOnlyAWriterThatHasOpenedItsFileIsWrittenAhead(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	for name, want := range map[string]int64{"own": 4 * fusedev.MaxIO, "shared": fusedev.MaxIO} {
+		job := exec.Command("dd", "if=/dev/zero", "bs=4M", "count=1", "iflag=fullblock")
+		if name == "own" {
+			job.Args = append(job.Args, "of="+b.path(name))
+		} else {
+			job.Stdout = b.open(name, os.O_WRONLY|os.O_CREATE)
+		}
+		finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), job.Run)
+		wantEqual(t, "the size of "+name, a.stat(name).Size, want)
+		must(t, finish())
+	}
 }
 
 // The crash must come before the late reply to the first request, by when all the pieces are made.
 func TestASuccessorMakesNoPieceOfALongWriteAgain(t *testing.T) {
-	a, b := withKeeper(t, mount.RulePromptReplies)
+	a, b := withKeeper(t, mount.RulePromptReplies, mount.RuleLoneWriters)
 	text := randomText(1, 4*fusedev.MaxIO)
 	f, buffer := b.open("frame", os.O_WRONLY|os.O_CREATE), longBuffer(t, text, 0)
 	rival := a.open("frame", os.O_WRONLY)
@@ -82,7 +146,7 @@ func TestASuccessorMakesNoPieceOfALongWriteAgain(t *testing.T) {
 }
 
 func TestLongWritesOutliveCrashesAtAnyMoment(t *testing.T) {
-	a, b := withKeeper(t)
+	a, b := withKeeper(t, mount.RuleLoneWriters)
 	text := randomText(1, 11*fusedev.MaxIO)
 	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, text, 7)
 	for round := range 4 {
@@ -159,7 +223,7 @@ func TestAMountGoesBackToThePreviousReleaseOnlyUntilTheUpgradeIsFinalized(t *tes
 
 // The write's replies raise the kernel's size, though the other mount has truncated the file since its pieces were made.
 func TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken(t *testing.T) {
-	a, b := twoMounts(t)
+	a, b := twoMounts(t, mount.RuleLoneWriters)
 	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0)
 	rival := a.open("frame", os.O_WRONLY)
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && !t.Failed(); {

@@ -64,7 +64,7 @@ func TestATruncationWaitsForAnUnansweredChangeThatItOvertakes(t *testing.T) {
 
 // The gate stands for a writer that is starved between the requests of a call whose pieces are all made.
 func TestATruncationWaitsForASlowCallerThatItOvertakes(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates)
+	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLoneWriters)
 	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, randomText(1, 2*fusedev.MaxIO), 0)
 	rival := a.open("frame", os.O_WRONLY)
 	wantCutOnceBothReturn(t, func() (int64, time.Duration) {

@@ -71,19 +71,23 @@ type mapQuery struct {
 	_                    [3]uint64
 }
 
+func (q *mapQuery) ask(maps int) error {
+	const command = 3<<30 | unsafe.Sizeof(mapQuery{})<<16 | 'f'<<8 | 17
+	q.size = uint64(unsafe.Sizeof(*q))
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(maps), command, uintptr(unsafe.Pointer(q))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 func queryMappings(maps int, devices []uint64) (found []Range, _ error) {
-	const (
-		command                              = 3<<30 | unsafe.Sizeof(mapQuery{})<<16 | 'f'<<8 | 17
-		writable, shared, orNext, fileBacked = 0x2, 0x8, 0x10, 0x20
-	)
+	const writable, shared, orNext, fileBacked = 0x2, 0x8, 0x10, 0x20
 	for at := uint64(0); ; {
-		q := mapQuery{size: uint64(unsafe.Sizeof(mapQuery{})), flags: writable | shared | orNext | fileBacked, address: at}
-		switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(maps), command, uintptr(unsafe.Pointer(&q))); errno {
-		case 0:
-		case unix.ENOENT:
+		q := mapQuery{flags: writable | shared | orNext | fileBacked, address: at}
+		if err := q.ask(maps); errors.Is(err, unix.ENOENT) {
 			return found, nil
-		default:
-			return nil, errno
+		} else if err != nil {
+			return nil, err
 		}
 		if at = q.found.To; slices.Contains(devices, unix.Mkdev(q.major, q.minor)) {
 			found = append(found, q.found)
