@@ -264,3 +264,15 @@ func TestAMountThatIsStoppedSavesItsStoresAndLeavesNoPage(t *testing.T) {
 	a.wantContent("file", "new")
 	wantEqual(t, "a mapped byte of a mount that has stopped", peek(texture, 0), busError)
 }
+
+func TestAReadIntoAWriteOnlyMappingSucceeds(t *testing.T) {
+	needStores(t)
+	a, b := twoMounts(t)
+	a.write("source", "new")
+	a.write("target", "old")
+	_, view := a.mapFile("target", os.O_RDWR, 3)
+	must(t, unix.Mprotect(view, unix.PROT_WRITE))
+	_, err := unix.Pread(int(a.open("source", os.O_RDONLY).Fd()), view, 0)
+	must(t, err)
+	b.wantContent("target", "new")
+}

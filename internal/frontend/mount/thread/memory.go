@@ -151,7 +151,7 @@ func (id ID) Store(ctx context.Context, at uint64, data []byte) error {
 	}
 	for len(data) > 0 && ctx.Err() == nil {
 		part := data[:min(uint64(len(data)), page-at%page)]
-		if err := id.load(at, seen[:len(part)]); err != nil {
+		if err := id.loadStored(at, seen[:len(part)]); err != nil {
 			return err
 		}
 		if bytes.Equal(part, seen[:len(part)]) {
@@ -161,4 +161,18 @@ func (id ID) Store(ctx context.Context, at uint64, data []byte) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// loadStored is load for a part of one page that has just been stored to. Its mapping may have only PROT_WRITE.
+func (id ID) loadStored(at uint64, data []byte) error {
+	if err := id.load(at, data); !errors.Is(err, unix.EFAULT) {
+		return err
+	}
+	fd, err := id.open("mem")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Close(fd) }()
+	_, err = unix.Pread(fd, data, int64(at))
+	return err
 }
