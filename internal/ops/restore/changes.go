@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,14 @@ import (
 // Such a pack is settled if the new checkpoint lists it too, and both buckets have it. An inode is passed over only if its rows
 // are as they were, the last snapshot saw them, and no unsettled pack's index names it. Then all that it needs is settled, and the
 // whole extraction would have nothing to send or to refuse for it. All others are extracted, so no count of a pack's uses is believed.
+// Each of the source's runs is still fetched and checked, as for the whole extraction.
 // This way can only succeed: after any doubt the shard is read whole, and that gives the verdict. See journal/quick-backups.md.
 
 // RuleAskUnsettledPacks finds the unchanged files whose packs have been lost, or freed by mistake.
 var RuleAskUnsettledPacks = rule.Declare("a backup looks again at the inodes in each pack of the last one that is not settled")
+
+// RuleCheckEveryRun finds damage to metadata that has not changed.
+var RuleCheckEveryRun = rule.Declare("every backup checks the source's copy of every run")
 
 // muchMetadata is the size from which new runs are bulky, and are not worth comparing if they are most of a shard.
 const muchMetadata = 1 << 20
@@ -57,8 +62,6 @@ func (b backup) inventoryOfChanges(ctx context.Context, s *shard) (*inventory, e
 	c := &comparison{backup: b, shard: s}
 	if err := c.open(ctx); err != nil {
 		return nil, err
-	} else if !c.needs.snapshot.HasRunsOf(c.needs.sizes) && RuleKnownSizes.Kept() {
-		return nil, errors.New("a run is cut short")
 	} else if err := c.extract(tier.AsFallible(ctx, unreadableAfter)); err != nil {
 		return nil, err
 	}
@@ -115,16 +118,38 @@ func (c *comparison) extract(ctx context.Context) error {
 	}
 	snapshot := c.o.Source.snapshot
 	inodes, err := namespace.SelectUnseen(c.shard.id, namespace.View{Map: c.then.Waiting(ctx)}, c.last.Snapshot, namespace.View{Map: c.now.Waiting(ctx)}, snapshot)
-	if err == nil && RuleAskUnsettledPacks.Kept() {
-		err = c.selectUnsettled(ctx, inodes)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = now.Differences(ctx, then, inodes.AddOwner)
+	group, selecting := errgroup.WithContext(ctx)
+	if RuleCheckEveryRun.Kept() {
+		group.Go(func() error { return c.checkRuns(selecting, inodes.AddIfUnseen) })
 	}
-	if err == nil {
+	if RuleAskUnsettledPacks.Kept() {
+		group.Go(func() error { return c.selectUnsettled(selecting, inodes) })
+	}
+	group.Go(func() error { return now.Differences(selecting, then, inodes.AddOwner) })
+	if err = group.Wait(); err == nil {
 		c.needs.packs, err = c.extractSelected(ctx, c.now.Store, snapshot, inodes, added > muchMetadata)
 	}
 	return err
+}
+
+// checkRuns reads all the source's runs, many at once, and keeps none. Its calls of fn overlap.
+func (c *comparison) checkRuns(ctx context.Context, fn func(key string, value []byte)) (err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range c.needs.runs {
+		size := c.needs.sizes[run]
+		weight := min(max(size, leastRunBytes), checkedAtOnce)
+		if err = c.checking.Acquire(ctx, weight); err != nil {
+			break
+		}
+		group.Go(func() error {
+			defer c.checking.Release(weight)
+			return c.needs.snapshot.ReadRun(ctx, run, size, fn)
+		})
+	}
+	return cmp.Or(group.Wait(), err)
 }
 
 func (c *comparison) selectUnsettled(ctx context.Context, inodes *namespace.Selection) error {

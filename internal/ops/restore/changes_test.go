@@ -24,7 +24,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -275,6 +274,14 @@ var traps = map[*rule.Rule][]trap{
 		s.sharePack()
 		s.miscount(true)
 		s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
+	}}, {under: namespace.RuleIndexChanges, lay: func(s *site, vault bucket.Bucket) {
+		s.put("a", "old")
+		s.put("b", "old")
+		first := s.snapshot("first")
+		s.flush()
+		s.sharePack()
+		s.miscount(true)
+		s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
 	}}},
 	namespace.RuleSelectPieces: {{lay: func(s *site, vault bucket.Bucket) {
 		for i := range 8 {
@@ -301,7 +308,7 @@ func (p trap) spring(t *testing.T) (restoring error) {
 		p.lay(s, vault)
 		if name, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault}); err == nil {
 			must(restore.Prune(s.ctx, vault, 1, name))
-		} else if !strings.Contains(err.Error(), "is damaged, so no backup was made") {
+		} else if !isRefusal(err) {
 			s.Error(err)
 		}
 		_, restoring = s.tryRestore(vault, "")
@@ -334,9 +341,9 @@ func oldRun(s *site, vault bucket.Bucket) string {
 	return slices.Max(slices.Collect(maps.Keys(runs)))
 }
 
-// repeatAfterDamage damages one object alike in both buckets, between two backups. Neither bucket then shows the other's
-// copy to be wrong, and a repeat has no need to read either.
-func repeatAfterDamage(t *testing.T, pick func(*site, bucket.Bucket) string, damage func([]byte) []byte) (backingUp, restoring error) {
+// repeatAfterDamage damages one object between two backups, in the source and perhaps alike in the vault. Neither bucket
+// then shows the other's copy to be wrong.
+func repeatAfterDamage(t *testing.T, pick func(*site, bucket.Bucket) string, damage func([]byte) []byte, inBoth bool) (backingUp, restoring error) {
 	t.Helper()
 	aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 2 << 10}, func(s *site) {
 		s.put("old", "old")
@@ -351,8 +358,8 @@ func repeatAfterDamage(t *testing.T, pick func(*site, bucket.Bucket) string, dam
 		vault := s.NewBucket()
 		s.mustBackUp(restore.BackupOptions{Target: vault})
 		key := pick(s, vault)
-		for _, b := range []bucket.Bucket{s.Bucket, vault} {
-			s.alter(b, key, damage)
+		if s.alter(s.Bucket, key, damage); inBoth {
+			s.alter(vault, key, damage)
 		}
 		_, _, backingUp = s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault})
 		_, restoring = s.tryRestore(vault, "")
@@ -360,27 +367,44 @@ func repeatAfterDamage(t *testing.T, pick func(*site, bucket.Bucket) string, dam
 	return backingUp, restoring
 }
 
+func spoilRun(run []byte) []byte { return bytes.Repeat([]byte{0x55}, len(run)) }
+
 func TestARepeatRefusesARunThatBothBucketsHaveSpoiled(t *testing.T) {
-	knownbug.Open(t, "B60", "the backup has succeeded")
 	spoil := func(object []byte) []byte { return bytes.ReplaceAll(object, []byte("middle"), []byte("muddle")) }
-	if backingUp, restoring := repeatAfterDamage(t, oldRun, spoil); backingUp == nil && restoring != nil {
-		t.Errorf("the backup has succeeded, and its restore gives %v", restoring)
+	for _, damage := range []func([]byte) []byte{spoil, spoilRun} {
+		if backingUp, restoring := repeatAfterDamage(t, oldRun, damage, true); (backingUp == nil) != (restoring == nil) {
+			t.Errorf("the backup gives %v, and the restore %v", backingUp, restoring)
+		}
+	}
+}
+
+func isRefusal(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "is damaged, so no backup was made")
+}
+
+func TestARepeatRefusesARunThatOnlyTheSourceHasSpoiled(t *testing.T) {
+	if backingUp, restoring := repeatAfterDamage(t, oldRun, spoilRun, false); !isRefusal(backingUp) || restoring != nil {
+		t.Errorf("the backup gives %v, and the restore of the one before it %v", backingUp, restoring)
+	}
+	defer restore.RuleCheckEveryRun.Omit()()
+	if backingUp, _ := repeatAfterDamage(t, oldRun, spoilRun, false); backingUp != nil {
+		t.Errorf("without the rule the backup gives %v", backingUp)
 	}
 }
 
 func TestARepeatRefusesAnObjectThatBothBucketsHaveCutAlike(t *testing.T) {
-	for name, pick := range map[string]func(s *site, vault bucket.Bucket) string{
-		"pack": func(s *site, vault bucket.Bucket) string { return s.packOf(vault, "old") },
-		"run":  oldRun,
+	for r, pick := range map[*rule.Rule]func(s *site, vault bucket.Bucket) string{
+		restore.RuleKnownSizes:    func(s *site, vault bucket.Bucket) string { return s.packOf(vault, "old") },
+		restore.RuleCheckEveryRun: oldRun,
 	} {
 		repeat := func(t *testing.T) (backingUp, restoring error) {
-			return repeatAfterDamage(t, pick, func(object []byte) []byte { return object[:len(object)/4] })
+			return repeatAfterDamage(t, pick, func(object []byte) []byte { return object[:len(object)/4] }, true)
 		}
-		t.Run(name, func(t *testing.T) {
-			if err, _ := repeat(t); err == nil || !strings.Contains(err.Error(), "is damaged, so no backup was made") {
+		t.Run(r.Name(), func(t *testing.T) {
+			if err, _ := repeat(t); !isRefusal(err) {
 				t.Errorf("the backup gives %v", err)
 			}
-			defer restore.RuleKnownSizes.Omit()()
+			defer r.Omit()()
 			if backingUp, restoring := repeat(t); backingUp != nil || restoring == nil {
 				t.Errorf("without the rule the backup gives %v, and its restore %v", backingUp, restoring)
 			}
@@ -400,7 +424,7 @@ func (b tally) Get(ctx context.Context, key string, part bucket.Range) ([]byte, 
 	return data, etag, err
 }
 
-func TestAnUnchangedBackupReadsLittleThoughAnOldSnapshotKeepsPacks(t *testing.T) {
+func TestAnUnchangedBackupOnlyChecksTheRunsThoughAnOldSnapshotKeepsPacks(t *testing.T) {
 	atSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 8 << 10}, func(s *site) {
 		s.put("old", "outdated")
 		s.snapshot("old")
@@ -410,13 +434,17 @@ func TestAnUnchangedBackupReadsLittleThoughAnOldSnapshotKeepsPacks(t *testing.T)
 			must(s.worker.Create(s.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFREG | 0o644}))
 		}
 		vault, operator := s.NewBucket(), s.Admin()
-		var read [2]atomic.Int64
-		for i := range read {
-			operator.Bucket = tally{s.Bucket, &read[i]}
-			must(restore.Backup(s.ctx, restore.BackupOptions{Cluster: operator, Target: tally{vault, &read[i]}, Random: ident.SeededRandom(1)}))
+		var ofSource, ofVault [2]atomic.Int64
+		var progress restore.Progress
+		for i := range 2 {
+			operator.Bucket = tally{s.Bucket, &ofSource[i]}
+			must(restore.Backup(s.ctx, restore.BackupOptions{
+				Cluster: operator, Target: tally{vault, &ofVault[i]}, Random: ident.SeededRandom(1), Progress: func(p restore.Progress) { progress = p },
+			}))
 		}
-		if first, second := read[0].Load(), read[1].Load(); second > first/5 {
-			s.Errorf("the first backup has read %d bytes, and the second %d", first, second)
+		first, second := ofSource[0].Load()+ofVault[0].Load(), ofSource[1].Load()+ofVault[1].Load()
+		if besidesRuns := second - progress.Bytes; besidesRuns > first/5 || progress.ReadWhole > 0 {
+			s.Errorf("the first backup has read %d bytes, and the second %d, with %+v", first, second, progress)
 		}
 		must(s.tryRestore(vault, ""))
 	})

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,14 +24,11 @@ const (
 // selectUsers adds the inodes that may use some packs. A chunk's checksum covers its inode's number, so a pack is of use only to
 // the inodes that its own index names, and through their pieces.
 func selectUsers(ctx context.Context, inodes *namespace.Selection, objects *tier.Tier, id ident.Shard, sizes map[chunk.Object]int64) error {
-	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(indexesAtOnce)
 	for pack, size := range sizes {
 		group.Go(func() error {
 			entries, err := objects.ReadPackIndex(ctx, id, pack, size)
-			mu.Lock()
-			defer mu.Unlock()
 			for _, e := range entries {
 				inodes.Add(e.Name.Ino)
 			}

@@ -12,8 +12,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
-// RuleKnownSizes finds an object that both buckets have cut to the same length.
-var RuleKnownSizes = rule.Declare("a backup passes over no object that is shorter than its checkpoint says")
+// RuleKnownSizes finds a pack that both buckets have cut to the same length.
+var RuleKnownSizes = rule.Declare("a backup passes over no pack that is shorter than its checkpoint says")
 
 // send is the sender of a backup. Other backups share the vault's objects, and may need other parts of them. So the vault's copy is
 // judged by its own checksums, and only a copy that has lost nothing replaces it.

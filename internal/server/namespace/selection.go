@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
@@ -38,20 +39,22 @@ func ownedPrefix(key string) string {
 	return ""
 }
 
-// Selection is a set of inodes. It has all those from one number on, and some below that.
+// Selection is a set of inodes. It has all those from one number on, and some below that. The calls that add one may overlap.
 type Selection struct {
-	from ident.Ino
-	some map[ident.Ino]bool
+	from  ident.Ino
+	since ident.Pos // that of the earlier mark, for AddIfUnseen
+	mu    sync.Mutex
+	some  map[ident.Ino]bool
 }
 
 // KeyRange has the keys with From <= key < To.
 type KeyRange struct{ From, To string }
 
 // NewSelection returns an empty one.
-func NewSelection() *Selection { return &Selection{math.MaxUint64, map[ident.Ino]bool{}} }
+func NewSelection() *Selection { return &Selection{from: math.MaxUint64, some: map[ident.Ino]bool{}} }
 
-// SelectUnseen returns the inodes of which a later snapshot may see more than an earlier one, even if their rows are the same in
-// both states. It fails if the two cannot be compared.
+// SelectUnseen starts on the inodes of which a later snapshot may see more than an earlier one, even if their rows are the same in
+// both states. AddIfUnseen must then be given each row of the later state. It fails if the two cannot be compared.
 func SelectUnseen(shard ident.Shard, then View, earlier ident.Epoch, now View, later ident.Epoch) (*Selection, error) {
 	old, oldErr := then.Snapshot(earlier)
 	fresh, freshErr := now.Snapshot(later)
@@ -62,24 +65,37 @@ func SelectUnseen(shard ident.Shard, then View, earlier ident.Epoch, now View, l
 	} else if fresh.rows.mark.Pos < old.rows.mark.Pos || was.SalvagedAt != is.SalvagedAt {
 		return nil, errors.New("the snapshot is older than the last backup's, or a salvage lies between them")
 	}
-	s, since := NewSelection(), old.rows.mark.Pos
-	if !RuleSelectAfterMark.Kept() {
-		since = fresh.rows.mark.Pos
+	s := NewSelection()
+	if s.since = old.rows.mark.Pos; !RuleSelectAfterMark.Kept() {
+		s.since = fresh.rows.mark.Pos
 	}
-	s.from = ident.NewIno(shard, since)
+	s.from = ident.NewIno(shard, s.since)
 	for _, late := range slices.Concat(old.rows.mark.Late, fresh.rows.mark.Late) {
 		s.AddOwner(late.Key)
 	}
-	return s, then.Map.Scan(key(classChange, uint64(since)), key(classChange+1), func(key string, _ []byte) bool {
-		s.AddOwner(parseChangeKey(key).row)
-		return true
-	})
+	return s, nil
+}
+
+// AddIfUnseen selects the owner of an inode's or a chunk's row, live or past, that was written after the earlier mark. It goes by the
+// stamp, as Extract does, and believes no index of changes. Extract needs and refuses nothing for seeing an entry or an attribute.
+func (s *Selection) AddIfUnseen(key string, raw []byte) {
+	row := key
+	if key[0] == classPast {
+		row = parsePastKey(key).row
+	}
+	if row[0] == classInode || row[0] == classChunk {
+		if written, err := stampOf(row, raw); err != nil || written > s.since {
+			s.AddOwner(row)
+		}
+	}
 }
 
 func (s *Selection) has(ino ident.Ino) bool { return ino >= s.from || s.some[ino] }
 
 // Add selects an inode.
 func (s *Selection) Add(ino ident.Ino) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !s.has(ino) {
 		s.some[ino] = true
 	}
@@ -128,9 +144,9 @@ func (s *Selection) Pieces(rows Walk) ([]KeyRange, error) {
 }
 
 // ExtractSelected returns what a snapshot needs in each pack for a selection, whose Rows and Pieces are given. It takes all that
-// belongs to no inode from the whole state. It counts each of those pieces as needed.
+// belongs to no inode from the whole state. It counts each of those pieces as needed, and decodes every bank, wherever its top folder is.
 func ExtractSelected(selected Walk, whole Map, snapshot ident.Epoch) (map[chunk.Object][]Placement, error) {
-	needs, err := Extract(func(from, to string, fn func(string, []byte)) error {
+	walk := func(from, to string, fn func(string, []byte)) error {
 		if ownedPrefix(from) != "" {
 			return selected(from, to, fn)
 		}
@@ -138,8 +154,14 @@ func ExtractSelected(selected Walk, whole Map, snapshot ident.Epoch) (map[chunk.
 			fn(key, raw)
 			return true
 		})
-	}, snapshot, func(string, []byte) {})
-	x := &extraction{walk: selected, bases: needs, err: err}
+	}
+	needs, err := Extract(walk, snapshot, func(string, []byte) {})
+	x := &extraction{walk: walk, bases: needs, err: err}
+	x.eachOf(classBank, func(key string, raw []byte) {
+		if key == bankKey(ident.Project(number(key, 0))) {
+			decoded(x, func(string, bank) {})(key, raw)
+		}
+	})
 	if RuleSelectPieces.Kept() {
 		x.eachOf(classPiece, decoded(x, func(key string, p piece) { x.need(nameIn(key), p.Location) }))
 	}

@@ -24,14 +24,22 @@ func (t *Tier) Sizes(ctx context.Context, shard ident.Shard, wanted ...chunk.Obj
 	return s.sizes, err
 }
 
-// HasRunsOf reports whether a listing shows each of the snapshot's runs with room for all its rows and its parity. A seal may follow.
-func (s *Snapshot) HasRunsOf(sizes map[chunk.Object]int64) bool {
-	for r := range s.runs {
-		if sizes[r.Object] < int64(r.sizeWithParity()) {
-			return false
+// ReadRun fetches one of the snapshot's runs, whose size a listing has given, and checks it as Walk does. It calls fn for each value in
+// it, also for those that newer runs hide. It fails with wire.Corrupt if any of the run's keys is lost.
+func (s *Snapshot) ReadRun(ctx context.Context, object chunk.Object, size int64, fn func(key string, value []byte)) error {
+	r := s.find(object)
+	_, blocks, damage, err := s.readWhole(ctx, r, size)
+	if err = cmp.Or(err, lossIn(damage)); err != nil || r == s.Catalog {
+		return err
+	}
+	for _, b := range blocks[:len(blocks)-1] {
+		for i := range b.len() {
+			if key, value := b.entry(i); len(value) > 0 {
+				fn(key, value)
+			}
 		}
 	}
-	return true
+	return nil
 }
 
 // LeastPackSize returns the size of a pack with so many bytes of chunks, but for its index and all labels after the first.
@@ -42,12 +50,9 @@ func LeastPackSize(data int64) int64 {
 // CopyRun checks one of the snapshot's runs, mends what its parity allows, and stores it in another tier's bucket.
 // It fails with wire.Corrupt, and stores nothing, if any of the run's keys is lost.
 func (s *Snapshot) CopyRun(ctx context.Context, object chunk.Object, to *Tier) error {
-	stored, _, damage, err := s.readWhole(ctx, s.find(object))
-	if err != nil {
+	stored, _, damage, err := s.readWhole(ctx, s.find(object), 0)
+	if err = cmp.Or(err, lossIn(damage)); err != nil {
 		return err
-	}
-	if i := slices.IndexFunc(damage, RunDamage.LosesKeys); i >= 0 {
-		return damaged("%v", damage[i].Cause)
 	}
 	return to.gateway.put(ctx, Key(s.store.shard, object), stored)
 }

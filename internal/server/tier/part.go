@@ -48,8 +48,8 @@ func (s *Snapshot) Differences(ctx context.Context, earlier *Snapshot, fn func(k
 	}
 	for {
 		next, more, err := both.peek()
-		if i := slices.IndexFunc(damage, RunDamage.LosesKeys); i >= 0 {
-			return damaged("%v", damage[i].Cause)
+		if loss := lossIn(damage); loss != nil {
+			return loss
 		} else if !more {
 			return err
 		}

@@ -54,6 +54,14 @@ type RunDamage struct {
 // LosesKeys reports whether a reader can be refused because of the damage.
 func (d RunDamage) LosesKeys() bool { return !d.Mended && d.Last != "" }
 
+// lossIn returns the first damage that loses keys, as wire.Corrupt.
+func lossIn(damage []RunDamage) error {
+	if i := slices.IndexFunc(damage, RunDamage.LosesKeys); i >= 0 {
+		return damaged("%v", damage[i].Cause)
+	}
+	return nil
+}
+
 // Walk calls fn in order for each key with from <= key < to. It reads each run from the bucket, past all caches, checks
 // all of it, and holds one run of each level at a time. Within damage that is not mended, keys may be missing or outdated.
 func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string, value []byte)) (damage []RunDamage, _ error) {
@@ -98,7 +106,7 @@ func (s *Snapshot) checkedCursor(ctx context.Context, runs level, from string, d
 
 // inspect returns a run's blocks, the index last. Those that are lost are empty. It stores the run again if it could mend all of it.
 func (s *Snapshot) inspect(ctx context.Context, r *run) ([]block, []RunDamage, error) {
-	stored, blocks, damage, err := s.readWhole(ctx, r)
+	stored, blocks, damage, err := s.readWhole(ctx, r, 0)
 	mended := slices.ContainsFunc(damage, func(d RunDamage) bool { return d.Mended }) && !slices.ContainsFunc(damage, RunDamage.LosesKeys)
 	if t := s.store.tier; err == nil && mended && !t.readOnly {
 		err = t.gateway.put(ctx, Key(s.store.shard, r.Object), stored)
@@ -106,10 +114,10 @@ func (s *Snapshot) inspect(ctx context.Context, r *run) ([]block, []RunDamage, e
 	return blocks, damage, err
 }
 
-// readWhole returns a run's object and blocks, both mended as far as they can be.
-func (s *Snapshot) readWhole(ctx context.Context, r *run) (stored []byte, blocks []block, damage []RunDamage, _ error) {
+// readWhole returns a run's object and blocks, both mended as far as they can be. The size is zero if it is not known.
+func (s *Snapshot) readWhole(ctx context.Context, r *run, size int64) (stored []byte, blocks []block, damage []RunDamage, _ error) {
 	key := Key(s.store.shard, r.Object)
-	err := s.store.tier.gateway.get(ctx, key, bucket.Range{}, func(body []byte) error {
+	err := s.store.tier.gateway.get(ctx, key, bucket.Range{Length: size}, func(body []byte) error {
 		if stored, blocks, damage = s.parseWhole(r, body); len(damage) > 0 {
 			return damage[0].Cause
 		}
