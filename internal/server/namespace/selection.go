@@ -83,7 +83,7 @@ func (s *Selection) AddIfUnseen(key string, raw []byte) {
 	if key[0] == classPast {
 		row = parsePastKey(key).row
 	}
-	if row[0] == classInode || row[0] == classChunk {
+	if row[0] == classChunk || row[0] == classInode && mayEndInStampAfter(raw, s.since) {
 		if written, err := stampOf(row, raw); err != nil || written > s.since {
 			s.AddOwner(row)
 		}
