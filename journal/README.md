@@ -171,7 +171,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md). How are modes narrowed so that nobody gains a right?
 - [Importing and exporting a tree](import.md). How can 2 billion entries move in, when `rsync` would take 290 days?
 - [Seeing what fills the tree](du-and-find.md). How do `du` and `find` walk 100,000 entries a second, and still give way?
-- [A backup that reads only what has changed](quick-backups.md). How can it skip old metadata, and still know that it is whole?
+- [A backup that decodes only what has changed](quick-backups.md). How can it pass over old rows, and still know that it is whole?
 - [The live page](live-page.md). Why is it drawn by the command, and what does it cost the cluster?
 - [Hearing that a frame has arrived](watching.md). How does a watcher see every change and each close, with no lease that a writer waits for?
 - [The four rules of import and export](transfer-rules.md). How can a copy of a tree in use delete, and change rights, safely? It has [its leads](leads-transfer.md).

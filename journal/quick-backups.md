@@ -1,4 +1,4 @@
-# A backup that reads only what has changed
+# A backup that decodes only what has changed
 
 A backup with nothing changed took 96 s for 20 million files, beside 105 s for the first. That would be 7 hours for the target's tree. Each backup read every run, and extracted the whole snapshot as a restore would. That is how it knows which packs are needed, and that no chunk still needs the journal.
 
@@ -14,7 +14,9 @@ A backup with nothing changed took 96 s for 20 million files, beside 105 s for t
 | The same, but read a shard whole once a pack has left its list. | It was a reader's cure. But 9 to 12 of 16 shards were then read whole after ordinary changes. |
 | The same, but have the prune extract everything. | It was not built. The backup would still call itself whole when it is not. |
 | Check each pack's count of live bytes against the rows that changed. | It was not built. It needs a sound count to start from, so a backup would have to record that it had one, or refuse a tree whose files are all there. |
-| Ask each doubtful pack who may use it. | It was chosen. |
+| Ask each doubtful pack who may use it, and read no old run. | It was built, and accepted a spoiled run, which is [B60](bugs/B60-a-repeat-misses-damage-in-both-buckets.md). |
+| The same, but read a share of the old runs each time. | It was not built. A backup would still call itself whole for some nights. |
+| The same, but fetch and check every run. | It was chosen. |
 
 ## The first try lost a last copy
 
@@ -29,7 +31,7 @@ A chunk's checksum covers its inode's number, and each pack ends with an index o
 Every backup of level 6 has shown that its snapshot needs only packs that its checkpoint lists. Call such a pack **settled** if the new checkpoint lists it too, both buckets have it in one size that is enough for its chunks, and no backup has noted damage in it. The restore's own extraction is run on these inodes (`restore/changes.go`):
 
 1. **Those with a row that differs between the two checkpoints.** `tier.Differences` reads the runs that only one of them has. The first try looked only for new rows, and would have missed a row that came back because a merge had dropped its tombstone.
-2. **Those that changed between the last snapshot and its checkpoint.** The old change index and the inodes' numbers name them.
+2. **Those that changed between the last snapshot and its checkpoint.** Their rows' stamps and the inodes' numbers name them.
 3. **Those in the index of each pack that is not settled.** That covers a pack that was freed, lost by either bucket, moved by compaction, or never sent. Their pieces count as needed, since clones may use them.
 
 Any other inode has the rows that the last backup has passed, and needs only settled packs. So the whole extraction would neither send nor refuse anything for it, and the new list is shown to be whole in its turn.
@@ -37,11 +39,25 @@ The quick way can only succeed. After any doubt the shard is read whole, and tha
 
 Nothing new is stored. The catalog's level says whether its lists were checked. No backup builds on one of level 5, and a prune that keeps such a one first extracts from it the inodes that each doomed pack names.
 
-## What it does not see
+## As strict as release 0.5.0
 
-- It does not read the source's copy of a run that both checkpoints have, just as it never read an old pack. It checks that both buckets list it in one size, which is at least what the manifest gives. At first one size in both was enough, and a tester, a model, cut both alike and got a backup that could not be restored. Flipped bits in either copy are left to `fsck` and `--verify`.
-- No row has a pack's exact size, only the bytes of its chunks. A pack that both buckets have cut alike passes if it has lost less than its index and labels take.
-- The second kind of inode rests on the change index. If that lacked an entry, the third kind would still find any pack that the vault lacks. It would take a second fault, in the same file, to get past both.
+Every repeat fetches all the source's runs, 256 MiB at a time, and checks them with the code of the whole extraction. It reads the source's copy because 0.5.0 did. The vault's alone would hide damage to the live tree, and both would double the bytes.
+
+| What 0.5.0 refused | How a repeat finds it |
+| --- | --- |
+| A run that is missing, archived, cut short, or damaged beyond its parity | It fetches each. At first it only compared sizes. |
+| A needed pack that the source lacks, or that must be sent and is damaged | The pack is not settled, so its users are extracted. |
+| A row of an inode that cannot be decoded, or a chunk that needs the journal | The row differs from the last backup's, or that backup has passed it. |
+| Any of these in a row that the last checkpoint had, but its snapshot did not see | It looks at the stamp of each inode and chunk as the runs go by. At first it believed the change index, and with an entry missing there it made a backup that lacked a pack. |
+| A mark, a summary, a pack's count, an account or a bank that cannot be decoded | It decodes them all. At first it passed over a bank unless the project's top had changed. |
+| A snapshot that is deleted or torn | It opens the mark. |
+
+One case differs. A faulty row may point into a pack whose index does not name its inode, so that the file cannot be read in the source either. If that pack was already in the vault, both releases accept the row. Should the pack be lost later, only the whole extraction refuses for that file's sake.
+
+## What neither sees
+
+- Neither reads an old pack, or the vault's copy of an old run, if both buckets list it in one size. Flipped bits there are left to `fsck` and `--verify`.
+- No row has a pack's exact size, only the bytes of its chunks. A pack that both buckets have cut alike passes if it has lost less than its index and labels take. In 0.5.0 any such pack passed.
 
 ## Tests
 
@@ -49,19 +65,21 @@ Each rule has a test that leaves it out and sees a restore fail, and the reader'
 
 ## Figures
 
-Three nodes, the command and both buckets shared four cores, on a machine whose load was 90 to 150. Both buckets answered in 50 to 200 ms. The tree has 20 million empty files on four shards, so its 3.1 GiB are all metadata.
+Three nodes, the command and both buckets shared four cores, on a machine whose load was about 200. Both buckets answered in 50 to 200 ms. The tree has 20 million empty files on four shards, so its 3.1 GiB are all metadata.
 
 | Backup | Time | Processor time | Memory |
 | --- | --- | --- | --- |
-| The first, one run | 128.8 s | 139 s | 7.0 GB |
-| Nothing changed, three runs | 8.8 to 8.9 s | 0.4 s | 69 MB |
-| The same with `--keep 1`, one run | 11.5 s | 0.5 s | 80 MB |
-| After an import, a clone and a removal of 8,000 entries in all, with `--keep 1`, one run | 15.4 s | 0.8 s | 100 MB |
+| The first, one run | 123.4 s | 137 s | 7.1 GB |
+| Nothing changed, reading no old run (b313bf27), one run | 9.3 s | 0.5 s | 70 MB |
+| Nothing changed, checking every run and decoding each inode's stamp, two runs | 13.6 and 14.6 s | 16 to 17 s | 470 MB |
+| **Nothing changed, with a look at a row's last bytes first, three runs** | **11.7 to 12.2 s** | 8.2 to 8.7 s | 460 MB |
+| After an import, a clone and a removal of 4,400 entries in all, with a `--keep 1` that deleted 8 backups, one run | 18.9 s | 9.1 s | 380 MB |
 
-So a repeat takes 0.07 of the first. Nearly all of it is some sixty requests in turn that every backup makes: the test of the target, the turn, the snapshot, the catalog and the snapshot's deletion. Their order is what keeps overlapping backups safe.
+So a repeat takes 0.095 to 0.099 of the first, which only just meets the aim of a tenth. About 9 s of it are some sixty requests in turn that every backup makes: the test of the target, the turn, the snapshot, the catalog and the snapshot's deletion. Their order is what keeps overlapping backups safe.
 
 ## What stands in the way
 
 - **A small tree gains nothing.** With a million entries on the usual 1,024 shards, the first backup took 25.6 s, and repeats 25.6 and 26.1 s, where a repeat that read everything took 22.2 s. The shards go 64 at a time, and each waits for a flush and about a dozen requests. The snapshot alone rewrites each shard's newest run, so 82 of 237 MiB were sent again.
 - **A pack that neither bucket has cannot be asked.** If only an hourly snapshot held it at the last backup, and it has been freed since, its shard is read whole. Nothing else tells that from a pack which the vault has lost and the source has freed by mistake. A farm that deletes files all day under hourly snapshots will often meet this. The first try's digest of the packs that the vault lacked would settle it, at the price of a new field in the catalog.
+- **A repeat fetches all metadata.** Here that came over loopback. At 10 Gbit/s, the target's 0.5 TB would take 7 minutes, by arithmetic. On a thin link the ratio is worse, since the first backup fetches the runs only twice. Files with data have chunks too, whose stamps are decoded in full, and that was not timed.
 - The two listings still take a request for each thousand packs.

@@ -1,12 +1,15 @@
-# A repeated backup misses damage that both buckets have (open)
+# A repeated backup missed damage that both buckets had
 
 **Found by** a tester of backups, a model, with objects that were cut short. Whoever fixed that saw what was left.
 
-**How it shows.** An old run has wrong bytes in the tree's bucket and in the backup's, and the right size in both. A repeat succeeds and prunes, and its restore fails. Release 0.5.0 read every run of the source, and refused.
-The same holds for a pack that has wrong bytes, or has lost less than its index and labels take. There 0.5.0 is no better.
+**How it showed.** An old run had wrong bytes in the tree's bucket and in the backup's, and the right size in both. A repeat succeeded and pruned, and its restore failed. Release 0.5.0 read every run of the source, and refused. No release had the bug.
 
-**Cause.** [A quick repeat](../quick-backups.md) reads no old run. The backups that it prunes need the same run, so they could not have been restored whole either. What is lost is the warning.
+**Cause.** [A quick repeat](../quick-backups.md) read no old run.
 
-**What would fix it.** Reading the old runs again costs the whole gain. A repeat could read a share of them each time, which bounds how long the damage stays unseen. That has not been tried.
+**Fix.** It fetches and checks every run of the source, and still skips their extraction. Two more cases that 0.5.0 refused were closed with it, and [that entry](../quick-backups.md#as-strict-as-release-050) lists them.
 
-**Test.** `restore.TestARepeatRefusesARunThatBothBucketsHaveSpoiled`.
+**Our wrong guess** was that reading the old runs would cost the whole gain. It costs 3 s of a gain of 114, since nearly all of the first backup's time goes to decoding.
+
+**What remains.** An old pack with wrong bytes is found only by `--verify` and `fsck`, as in 0.5.0.
+
+**Tests.** `restore.TestARepeatRefusesARunThatBothBucketsHaveSpoiled` and `TestARepeatRefusesARunThatOnlyTheSourceHasSpoiled`, each seen to fail without the fix.

@@ -44,7 +44,7 @@ type BackupOptions struct {
 	Target  bucket.Bucket
 	// Snapshot names the one to copy. Without it, the backup takes one of its own, and deletes that at the end.
 	Snapshot string
-	// Verify reads all metadata, reads back the objects that the target has already, and replaces any that are damaged. It is off because a
+	// Verify decodes all metadata, reads back the objects that the target has already, and replaces any that are damaged. It is off because a
 	// repeat then reads the whole backup. Turn it on now and then, and after any doubt of the target. See journal/clones-and-backups.md.
 	Verify bool
 
