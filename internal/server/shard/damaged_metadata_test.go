@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"syscall"
@@ -85,7 +86,8 @@ func TestALostBlockOfOneShardsMetadataStopsNoOtherShard(t *testing.T) {
 					// Patches would come between the pack's key and the first answer's. Each has its length before it.
 					pack := bytes.Index(run, []byte{17, 'k', 0, 0, 0, 0})
 					if at := pack + bytes.Index(run[pack:], []byte{17, 'r'}); damaged {
-						parity := len(run) - 4096 + (at+1)%4096 // of the next byte, so that mending the one spoils the other
+						seals := 2 * (int(binary.LittleEndian.Uint32(run[len(run)-8:])) + 8) // They follow the parity.
+						parity := len(run) - seals - 4096 + (at+1)%4096                      // of the next byte, so that mending the one spoils the other
 						run[at], run[parity] = run[at]^1, run[parity]^1
 					}
 					_, err := w.Bucket.Put(w.ctx, key, run, bucket.Always)
