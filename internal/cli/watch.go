@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -57,10 +58,12 @@ func (c *watchOptions) execute(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
-		if _, snapshot, err := job.Find(ctx, found[0]); err != nil {
+		if entry, snapshot, err := job.Find(ctx, found[0]); err != nil {
 			return err
 		} else if snapshot != 0 {
 			return errors.New("a snapshot never changes: watch a path in the live tree")
+		} else if entry.Type == syscall.S_IFLNK {
+			return fmt.Errorf("%q is a symbolic link: give the path that it leads to", found[0])
 		}
 		c.Path, c.User = found[0], as.user
 		for event, err := range watch.Events(ctx, as.client, c.Options) {

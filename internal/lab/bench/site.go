@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
@@ -96,6 +97,7 @@ type site struct {
 	watcher     *watcher            // nil if the cluster's status cannot be had
 	hardware    devcluster.Hardware // what a local cluster pretends to run on
 	notes       []string
+	removed     atomic.Int64 // It counts the calls of removeTree.
 }
 
 // visit opens the site, and always leaves it tidy after run. The logs of a temporary cluster outlive a failure.
@@ -143,7 +145,7 @@ func (f *siteFlags) visit(ctx context.Context, console *console, run func(*site)
 	if s.dialer.CacheBytes == 0 {
 		s.dialer.CacheBytes = min(max(memory()/4/int64(max(s.clients, 1)), 4<<20), 512<<20)
 	}
-	return run(s)
+	return s.unlessStuck(ctx, run)
 }
 
 func (f *siteFlags) startCluster(ctx context.Context, console *console, s *site, dir string) (*devcluster.Cluster, error) {
@@ -266,7 +268,7 @@ func (s *site) removeTree(ctx context.Context, console *console, view target.FS,
 		return nil
 	}
 	console.step("Removing %s", tree)
-	if err := referee.RemoveAll(context.WithoutCancel(ctx), view, tree); err != nil {
+	if err := referee.RemoveAll(context.WithoutCancel(ctx), countingRemovals{view, &s.removed}, tree); err != nil {
 		return fmt.Errorf("removing %s: %w", tree, err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -24,8 +25,10 @@ const MaxProjects = 1024
 
 // Project is a project at one moment.
 type Project struct {
-	Path string        `json:"path"`
-	ID   ident.Project `json:"id"`
+	Path string `json:"path"`
+	// PathBytes is set if Path is not UTF-8, which JSON cannot hold.
+	PathBytes []byte        `json:"path_bytes,omitempty"`
+	ID        ident.Project `json:"id"`
 	project.Usage
 	// QuotaBytes and QuotaFiles are nil where there is no limit.
 	QuotaBytes *int64 `json:"quota_bytes"`
@@ -58,7 +61,11 @@ func describeProject(a *project.Account, at string) Project {
 		}
 		return &n
 	}
-	return Project{at, a.Project, a.Used, limit(a.Limit.Bytes), limit(a.Limit.Files), a.Adopting, a.Shared}
+	var exact []byte
+	if !utf8.ValidString(at) {
+		exact = []byte(at)
+	}
+	return Project{at, exact, a.Project, a.Used, limit(a.Limit.Bytes), limit(a.Limit.Files), a.Adopting, a.Shared}
 }
 
 // List returns the projects, in the order of their paths.

@@ -71,3 +71,16 @@ func TestADrainsProgressCountsTheNodesThatHaveLeft(t *testing.T) {
 		t.Errorf("the page is:\n%s", reply.Body)
 	}
 }
+
+func TestThePageDoesNotSayHealthyAboveAProblem(t *testing.T) {
+	page := NewPage(nil, Formats{Size: func(int64) string { return "" }, Text: strings.Clone})
+	for _, problems := range [][]string{nil, {"the bucket does not answer"}} {
+		sample, reply := sampleOf(0, "aaa"), httptest.NewRecorder()
+		sample.Status.Healthy, sample.Status.Serving, sample.Status.Problems = true, true, problems
+		page.show(sample, nil, true)
+		page.Handler(false).ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/", nil))
+		if strings.Contains(reply.Body.String(), ">Healthy<") != (problems == nil) {
+			t.Errorf("with the problems %q the page is:\n%s", problems, reply.Body)
+		}
+	}
+}

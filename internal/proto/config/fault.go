@@ -39,5 +39,5 @@ func (f Fault) Explain() string {
 		"large packets to or from it are slow or lost: check its link and its MTU, or replace the machine",
 		"workers reach it slowly or not at all, though nodes can: open its port to the workers, and check its links, routes and MTU",
 		"its requests to the bucket are slow, refused or lost: check its keys, its proxy, and its route to the store",
-		"it keeps dropping out: check its link and its MTU, or replace the machine")
+		"it has dropped out more than once: see that it runs, and check its link and its MTU, or replace the machine")
 }
