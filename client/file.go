@@ -229,7 +229,7 @@ func (f *File) Close() error {
 	if f.closed.Swap(true) {
 		return f.fail("close", fs.ErrClosed)
 	}
-	defer f.inner.Close()
+	defer f.inner.CloseBeforeExit()
 	// A program that has cancelled its context still closes its files, and must hear the truth about them.
 	ctx := context.WithoutCancel(f.fsys.ctx)
 	if err := f.inner.ConfirmKept(ctx, f.fsys.user); err != nil {

@@ -91,7 +91,7 @@ func connect(ctx context.Context, opts Options) (*fsclient.Client, error) {
 }
 
 // Close ends the connection, for every FS and File that shares it. A process that exits without it can hold up other
-// clients' changes for three seconds, and after a later salvage its last files may count as half-written.
+// clients' changes for three seconds. If that is during a failover, its last files may count as half-written.
 func (f *FS) Close() error {
 	f.client.Close()
 	return nil

@@ -8,7 +8,6 @@ Testers, all models, tried the new features on real processes. Their losses and 
 - A clone of a busy tree of 2,200 files neither ended nor failed in 150 s, at a load of 45. A smaller one failed cleanly.
 - In an emulated guest with Linux 6.12, `shoal check watch` failed both of its runs, with stalls of 14.4 and 10.8 s. Release 0.5.0 passed both, with 7.0 and 9.7 s. It needs a quiet machine.
 - A killed job took 6.28 s to end, where 6.2 is promised.
-- `shoal bench` hung for nine minutes and ignored SIGTERM, on a cluster whose metadata had been deleted from its bucket.
 - A rolling restart of six nodes took over 150 s. One idle node took 20 s, and 18 on 0.5.0.
 
 ## The mount
@@ -16,14 +15,6 @@ Testers, all models, tried the new features on real processes. Their losses and 
 - Since it [polls](polling.md), a busy worker's median `stat` has gone from 47 to 98 µs, and an open's from 250 to 328, while the p99 fell. Render workers are busy, so this must be traced or undone.
 - In that guest, a mount once logged at its unmount that its serving process had panicked, with no trace.
 - One read under a lock came back short across a cut of 13 s. It had probably lost the lock.
-
-## Commands
-
-- `shoal watch` on a symbolic link watches only the link. `du` refuses it, and the Go client's `Watch` follows it.
-- A killed job's half frame gets `close`, and so does a clone of an open file.
-- With the bucket dead for 15 s, the live page still says "Healthy" above its message about the bucket.
-- `top --json` gives no `path_bytes` for a project whose name is not UTF-8.
-- A dead node can be said to keep dropping out.
 
 ## Kubernetes
 

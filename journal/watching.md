@@ -31,7 +31,7 @@ The watcher has one long poll on each shard, which takes nothing. It then takes 
 
 Our first version went on reporting the known files of a folder that the user could no longer read. A test found that. Reporting them as removed would make a mirror delete them, so the model now stands still below such a folder, and is read again when it opens.
 
-A `close` is only as good as the writer's word. That could [end with its process](bugs/F52-a-close-that-nobody-tells-of.md), and it covers [only one writer](bugs/F51-a-close-while-another-worker-writes.md).
+A `close` is only as good as the writer's word. That can [end with its process](bugs/F52-a-close-that-nobody-tells-of.md). At first it covered [only one writer](bugs/F51-a-close-while-another-worker-writes.md), and a killed job gave it too.
 
 ## Figures
 

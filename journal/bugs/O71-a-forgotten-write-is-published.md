@@ -49,7 +49,7 @@ Both are fixed, with `fsck.TestAReadOnlyFileIsPublishedOnceItsWriterHasSaidThatI
 Another found that such a clone was still not barred if a mount of 0.4.0 had been making the file in a folder for publishing. That is fixed (`TestTheSnapshotCloneOfAFileThatItsMakerLeftOpenIsBarred`, seen to fail before). [O132](O132-a-lost-close-bars-a-new-published-file.md) is fixed too.
 
 **Cost.** The last close of a written file takes one more call and one more record, for which no program waits. So `mount.TestCommonCallsCostNoMoreThanTheyDid` counts two round trips and two commits for a create and close, where it counted one of each. That was not timed. An inode has one more field. A client asks every 20 s on each shard where it has a written file open.
-A whole file stays barred after a salvage if its writer died before it had told of the close, or was a Go program that exited without `FS.Close`. `truncate -s +0` accepts it.
+A whole file stays barred after a salvage if its writer died before it had told of the close ([F52](F52-a-close-that-nobody-tells-of.md)). `truncate -s +0` accepts it.
 
 | Passed over | Why |
 | --- | --- |

@@ -48,8 +48,9 @@ type link struct {
 	answering bool
 
 	// sealing is held while bytes pass from sending into TLS, which never waits. It is taken before mu.
-	sealing     sync.Mutex
-	sealedBytes atomic.Int64 // all that have left the outboxes
+	sealing      sync.Mutex
+	sealedBytes  atomic.Int64 // all that have left the outboxes
+	flushedBytes atomic.Int64 // those of the outboxes that the socket has taken whole
 
 	// mu guards what follows, and the calls of the connection that embeds the link.
 	mu          sync.Mutex

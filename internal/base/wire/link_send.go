@@ -153,6 +153,7 @@ func (l *link) takeQueued() bool {
 	defer l.mu.Unlock()
 	if l.sending != nil {
 		l.sending.release()
+		l.flushedBytes.Store(l.sealedBytes.Load())
 	}
 	l.sending, l.queued = l.queued, nil
 	l.writing = l.sending != nil
@@ -198,7 +199,12 @@ func (l *link) backlogged() bool { return l.queued != nil && backlogLimit.Exceed
 
 // awaitRoom waits until the backlog is within its limit or the link is closed. It lets go of mu only while it waits.
 func (l *link) awaitRoom(ctx context.Context) error {
-	for l.backlogged() {
+	return l.awaitWriter(ctx, func() bool { return !l.backlogged() })
+}
+
+// awaitWriter asks done again each time that the writer has sent an outbox, or the link is closed. mu is held, as for awaitRoom.
+func (l *link) awaitWriter(ctx context.Context, done func() bool) error {
+	for !done() {
 		if l.room == nil {
 			l.room = make(chan struct{})
 		}

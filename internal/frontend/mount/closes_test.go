@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,18 +59,34 @@ func TestClosesOutliveServingProcesses(t *testing.T) {
 	wantFinished(t, a, frames...)
 }
 
+// holdPastClose writes a file and closes it. A socket holds it until release is called, so the test chooses when the mount hears of that.
+func holdPastClose(t *testing.T, in folder, name string) (release func()) {
+	file := in.open(name, os.O_WRONLY|os.O_CREATE)
+	writeAt(t, file, 0, "pixels")
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	must(t, err)
+	must(t, unix.Sendmsg(pair[0], nil, unix.UnixRights(int(file.Fd())), nil, 0))
+	must(t, file.Close())
+	return func() { must(t, errors.Join(unix.Close(pair[0]), unix.Close(pair[1]))) }
+}
+
 func TestTheCloseThatEndsALazyUnmountIsTold(t *testing.T) {
 	needRoot(t)
 	a, b := twoMounts(t)
-	frame := b.open("frame", os.O_WRONLY|os.O_CREATE)
-	writeAt(t, frame, 0, "pixels")
-	// A socket holds the file past its close, so that the release can come while the mount is frozen.
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	must(t, err)
-	must(t, unix.Sendmsg(pair[0], nil, unix.UnixRights(int(frame.Fd())), nil, 0))
-	must(t, errors.Join(frame.Close(), unix.Unmount(b.dir, unix.MNT_DETACH)))
+	release := holdPastClose(t, b, "frame")
+	device := b.stat("frame").Dev
+	must(t, unix.Unmount(b.dir, unix.MNT_DETACH))
+	// The file must be the last use of the mount, or the kernel keeps its release. A thread of the mount's own holds some folders.
+	eventually(t, "the mount has let go of its folders", func() bool {
+		descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/fd/*", b.process.Process.Pid))
+		must(t, err)
+		return !slices.ContainsFunc(descriptors, func(link string) bool {
+			var held unix.Statx_t
+			return unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, 0, &held) == nil && unix.Mkdev(held.Dev_major, held.Dev_minor) == device
+		})
+	})
 	b.freeze(t)
-	must(t, errors.Join(unix.Close(pair[0]), unix.Close(pair[1])))
+	release()
 	b.signal(t, unix.SIGCONT)
 	must(t, b.process.Wait())
 	wantFinished(t, a, "frame")
@@ -85,4 +104,58 @@ func TestAForcedUnmountFinishesNoOpenFile(t *testing.T) {
 	must(t, unix.Unmount(b.dir, unix.MNT_FORCE|unix.MNT_DETACH))
 	must(t, b.process.Wait())
 	wantFinished(t, a)
+}
+
+func TestTheStopOfABusyMountTellsOfEachClose(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t)
+	open := b.open("open", os.O_WRONLY|os.O_CREATE)
+	writeAt(t, open, 0, "half")
+	duplicate, err := unix.Dup(int(open.Fd()))
+	must(t, err)
+	must(t, unix.Close(duplicate))
+	release := holdPastClose(t, b, "frame")
+	b.signal(t, unix.SIGTERM)
+	eventually(t, "the mount refuses calls", func() bool {
+		_, err := open.WriteAt([]byte("more"), 4)
+		if err == nil { // That has cancelled the duplicate's close.
+			if duplicate, err = unix.Dup(int(open.Fd())); err == nil {
+				err = unix.Close(duplicate)
+			}
+		}
+		return err != nil
+	})
+	release()
+	must(t, b.process.Wait())
+	wantFinished(t, a, "frame")
+}
+
+func TestAKilledJobFinishesNoFile(t *testing.T) {
+	a, b := twoMounts(t)
+	// Each shell inherits a descriptor, as a job does its output.
+	run := func(script string, file *os.File) {
+		shell := exec.Command("sh", "-c", script)
+		shell.Stdout = file
+		if _, exited := errors.AsType[*exec.ExitError](shell.Run()); exited != strings.Contains(script, "kill") {
+			t.Fatalf("%q has ended with %v", script, shell.ProcessState)
+		}
+	}
+	for name, scripts := range map[string][]string{
+		"half":      {"echo half; kill -9 $$"},
+		"retried":   {"echo half; kill -9 $$"},
+		"whole":     {"echo whole"},
+		"inherited": {"echo whole", "kill -9 $$"},
+	} {
+		file := b.open(name, os.O_WRONLY|os.O_CREATE)
+		for _, script := range scripts {
+			run(script, file)
+		}
+		must(t, file.Close())
+	}
+	b.signal(t, unix.SIGTERM)
+	must(t, b.process.Wait())
+	retry := a.open("retried", os.O_WRONLY)
+	writeAt(t, retry, 0, "whole")
+	must(t, retry.Close())
+	wantFinished(t, a, "whole", "inherited", "retried")
 }

@@ -47,6 +47,8 @@ type Request struct {
 	Confined ident.Project
 	// Maker judges that of the subject, if that is fsop.Unclosed. It may be nil.
 	Maker func(file *fsop.Attr, madeBy ident.Client) Maker
+	// HasLeft judges the subject's earlier writers. It may be nil.
+	HasLeft HasLeft
 }
 
 // Opener returns the client that may have open what the change makes, or zero for the runner of a job. A runner does not poll,
@@ -125,7 +127,7 @@ func (t *Txn) carryOut(req *Request) (result fsop.Result, spanning *Plan, err er
 	if err := t.checkUnsalvaged(req); err != nil {
 		return result, nil, err
 	}
-	t.closer = t.closerOf(req)
+	t.closer, t.hasLeft = t.closerOf(req), req.HasLeft
 	var plan *Plan
 	switch {
 	case req.Write != nil:

@@ -123,7 +123,7 @@ func (x *extraction) need(name chunk.Name, at chunk.Location) {
 func (x *extraction) inode(key string, node inode) {
 	if node.Nlink > 0 {
 		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0
-		node.Fixed, node.Closer = node.Fixed&^fsop.Unclosed, 0 // No writer reaches a restored tree.
+		node.Fixed, node.Closer, node.Writers = node.Fixed&^fsop.Unclosed, 0, nil // No writer reaches a restored tree.
 		if x.named[node.Ino] = true; node.Project.Top() == node.Ino {
 			x.projects[node.Project] = true
 		}

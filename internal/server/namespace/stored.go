@@ -13,7 +13,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:vartuple record write inode chunkRange chunkState Layer Extent patch xattrs locks Answer packUse Summary kept listened listenedUntil
-//msgp:vartuple stake account bank allowance
+//msgp:vartuple stake writer account bank allowance
 //msgp:vartuple Mark piece sharedLayer
 //msgp:limit arrays:1048576
 //msgp:replace level.Level with:uint8
@@ -92,9 +92,17 @@ type inode struct {
 	Closer ident.Client
 	// OwnMark is set if it is known not to have its fsop.WhenReadOnly from a folder. A repair leaves that alone.
 	OwnMark bool
+	// Writers are the earlier Closers that have not finished the file, oldest first. It is empty below level.Watching.
+	Writers []writer
 
 	// unraised is the DataVersion in the row from which a View has read the inode, or zero. It is not stored.
 	unraised ident.Pos `msg:"-"`
+}
+
+// writer is a client and its last change to a file's bytes. The zero writer stands for any that have been killed at their work.
+type writer struct {
+	Client ident.Client
+	Wrote  ident.Pos
 }
 
 // stake has a file's names in one project, as far as the adoption has come. It stays once it is empty.

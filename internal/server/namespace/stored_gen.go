@@ -1410,8 +1410,8 @@ func (z *chunkState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
@@ -1526,6 +1526,21 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.OwnMark)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
+	for za0005 := range z.Writers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Writers[za0005].Client.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writers", za0005, "Client")
+			return
+		}
+		o, err = z.Writers[za0005].Wrote.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writers", za0005, "Wrote")
+			return
+		}
+	}
 	return
 }
 
@@ -1880,6 +1895,57 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writers")
+			return
+		}
+		if zb0007 > zd3e68540limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Writers) >= int(zb0007) {
+			z.Writers = (z.Writers)[:zb0007]
+		} else {
+			z.Writers = make([]writer, zb0007)
+		}
+		for za0005 := range z.Writers {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writers", za0005)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Writers[za0005].Client.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Writers", za0005, "Client")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				bts, err = z.Writers[za0005].Wrote.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Writers", za0005, "Wrote")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1910,7 +1976,10 @@ func (z *inode) Msgsize() (s int) {
 	for za0004 := range z.OtherFolders {
 		s += z.OtherFolders[za0004].Msgsize()
 	}
-	s += z.ClonedShort.Msgsize() + z.Closer.Msgsize() + msgp.BoolSize
+	s += z.ClonedShort.Msgsize() + z.Closer.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Writers {
+		s += 1 + z.Writers[za0005].Client.Msgsize() + z.Writers[za0005].Wrote.Msgsize()
+	}
 	return
 }
 
@@ -2829,6 +2898,67 @@ func (z *write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *write) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *writer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Client.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	o, err = z.Wrote.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wrote")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *writer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Client.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Wrote.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wrote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *writer) Msgsize() (s int) {
+	s = 1 + z.Client.Msgsize() + z.Wrote.Msgsize()
 	return
 }
 

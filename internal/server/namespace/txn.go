@@ -53,6 +53,8 @@ type Txn struct {
 	promised bool
 	// closer is the inode.Closer of a file whose bytes the record changes.
 	closer ident.Client
+	// hasLeft is as in the record's Request.
+	hasLeft HasLeft
 	// born is the inode that the record makes, if any.
 	born   ident.Ino
 	growth growth
@@ -184,9 +186,11 @@ func (t *Txn) touch(node *inode) {
 // touchData also marks the inode's contents changed.
 func (t *Txn) touchData(node *inode) {
 	t.touch(node)
-	if node.Mtime, node.DataVersion = node.Ctime, t.pos; !node.IsDir() { // A folder's fingerprint says nothing of its entries.
-		node.Original, node.Closer = 0, t.closer
+	if !node.IsDir() { // A folder's fingerprint says nothing of its entries.
+		node.Original = 0
+		t.passTo(node)
 	}
+	node.Mtime, node.DataVersion = node.Ctime, t.pos
 	if node.Type() == syscall.S_IFREG && RuleOutdateData.Kept() {
 		t.outdate(fsop.DataKey(node.Ino))
 	}

@@ -27,7 +27,7 @@ func (v View) Watched(ino ident.Ino) (*fsop.Watched, error) {
 		return &fsop.Watched{Ino: ino, Project: node.Project, Folder: new(node.Attr)}, nil
 	}
 	return &fsop.Watched{
-		Ino: ino, Project: node.Project, Written: max(node.DataVersion, node.UndoneAt), Size: node.Size, Unfinished: node.Closer != 0 || node.Short,
+		Ino: ino, Project: node.Project, Written: max(node.DataVersion, node.UndoneAt), Size: node.Size, Unfinished: node.isUnfinished(),
 	}, nil
 }
 

@@ -123,7 +123,9 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 	if err := t.zeroAtOnce(node, size, node.Size); err != nil {
 		return err
 	}
-	t.setSize(node, size)
+	if t.setSize(node, size); size == 0 && t.closer != 0 { // Nothing is left of the others' work.
+		node.Closer, node.Writers = 0, nil
+	}
 	return t.contentsChanged(node, user)
 }
 

@@ -267,7 +267,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		}
 		proposal.Build = func(t *namespace.Txn) (err error) {
 			o.noteFirstRenewal(req)
-			req.Maker = unclosedFiles{o}.judge(req)
+			req.Maker, req.HasLeft = unclosedFiles{o}.judge(req), fileWriters{o}.hasLeft
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}

@@ -10,14 +10,11 @@ import (
 
 // checkDrafts marks the files that a salvage has left short of a client's writes, and says which writes are in the bucket.
 func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*fsop.DraftsReply, error) {
-	if len(req.Doubted) > 0 {
-		// A rename usually follows a close at once, and builds on its record.
-		if err := p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) error {
-			if err := t.MarkShort(req.Client, req.Doubted); err != nil {
-				return err
-			}
-			return t.CloseAgain(req.Client, req.Finished)
-		}}); err != nil {
+	if req.Spare {
+		fileWriters(p).keepSpare(req)
+		return &fsop.DraftsReply{}, nil
+	} else if len(req.Doubted) > 0 {
+		if err := p.takeCloses(ctx, req); err != nil {
 			return nil, err
 		}
 	}
@@ -29,4 +26,14 @@ func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*f
 		}
 		return err
 	})
+}
+
+func (p publisher) takeCloses(ctx context.Context, req *fsop.DraftsRequest) error {
+	// A rename usually follows a close at once, and builds on its record.
+	return p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) error {
+		if err := t.MarkShort(req.Client, req.Doubted, req.Abandoned...); err != nil {
+			return err
+		}
+		return t.CloseAgain(req.Client, req.Finished)
+	}})
 }

@@ -37,6 +37,8 @@ type clientLiveness struct {
 	makers           makerWords
 	open             openLists
 	pleas            map[ident.Client]clock.Instant
+	// spare has the spare words of closes that are waiting, or is nil.
+	spare map[ident.Client]fsop.FileVersions
 	// unlisted is when no configuration was last known to name the owner, since it had woken without the bucket.
 	unlisted clock.Instant
 	// ticked is when the owner was last known to run. inside counts each client's renewals that it has yet to answer.

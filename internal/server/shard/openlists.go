@@ -95,8 +95,20 @@ func isOutdated(age time.Duration, client ident.Client, grantor *lease.Grantor) 
 
 // HasNamed implements namespace.Users.
 func (l openLists) HasNamed(client ident.Client, file ident.Ino) bool {
-	return slices.ContainsFunc(l[client], func(list openList) bool {
-		_, has := slices.BinarySearch(list.files, file)
-		return has || len(list.files) > 0 && list.files[0] == anyFile
-	})
+	return slices.ContainsFunc(l[client], func(list openList) bool { return list.has(file) })
+}
+
+// namedAt returns when a client has last named a file as open, or zero.
+func (l openLists) namedAt(client ident.Client, file ident.Ino) (at clock.Instant) {
+	for _, list := range l[client] {
+		if list.has(file) {
+			at = max(at, list.at)
+		}
+	}
+	return at
+}
+
+func (l openList) has(file ident.Ino) bool {
+	_, has := slices.BinarySearch(l.files, file)
+	return has || len(l.files) > 0 && l.files[0] == anyFile
 }

@@ -50,7 +50,6 @@ func TestASuccessorTellsAtOnceOfTheFilesThatAreClosed(t *testing.T) {
 }
 
 func TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen(t *testing.T) {
-	knownbug.Open(t, "F51", "a file that is still being written")
 	withFarm(t, simcluster.Options{}, func(f *farm) {
 		must(must(f.worker.Create("/show/frame")).Write([]byte("half")))
 		events := f.watch(f.watcher, "/show", client.WatchOptions{})
@@ -60,6 +59,80 @@ func TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen(t *testing.T) {
 		check(second.Close())
 		if got := events.within(time.Second); slices.Contains(got, "close /show/frame") {
 			t.Errorf("a file that is still being written has %q", got)
+		}
+	})
+}
+
+// withHalfAFrame has the worker leave /show/frame open, while a watcher listens.
+func withHalfAFrame(t *testing.T, script func(f *farm, frame *client.File, events feed)) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		frame := must(f.worker.Create("/show/frame"))
+		must(frame.Write([]byte("half")))
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		script(f, frame, events)
+	})
+}
+
+func writeTile(as *client.FS) *client.File {
+	tile := must(as.OpenFile("/show/frame", os.O_WRONLY, 0))
+	must(tile.WriteAt([]byte("tile"), 100))
+	return tile
+}
+
+func TestTheLastOfSeveralWritersFinishesAFile(t *testing.T) {
+	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
+		second := f.dial("second")
+		check(second.Truncate("/show/frame", 2))
+		events.expect("write /show/frame")
+		for _, restart := range []bool{false, true, false} { // The first writer is idle all the while.
+			if time.Sleep(10 * time.Minute); restart {
+				f.Kill(simcluster.AllNodes)
+				f.Start(simcluster.AllNodes)
+			}
+			check(writeTile(second).Close())
+			if got := events.within(10 * time.Second); !slices.Equal(got, []string{"write /show/frame"}) {
+				t.Fatalf("a tile gives %q", got)
+			}
+		}
+		check(frame.Close())
+		events.expect("close /show/frame")
+	})
+}
+
+func TestADeadWritersFrameIsFinishedOnlyByANewWriter(t *testing.T) {
+	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
+		second := f.dial("second")
+		tile := writeTile(second)
+		events.expect("write /show/frame")
+		f.Cut("worker")
+		time.Sleep(65 * time.Second)
+		check(tile.Close())
+		events.expect()
+		check(writeTile(second).Close())
+		events.expect("write /show/frame", "close /show/frame")
+	})
+}
+
+func TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter(t *testing.T) {
+	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
+		f.Cut("worker")
+		check(f.dial("second").WriteFile("/show/frame", []byte("pixels"), 0o644))
+		if got := events.within(time.Second); !slices.Contains(got, "close /show/frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
+
+func TestACloseIsToldThoughItsProgramExitsAtOnce(t *testing.T) {
+	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
+		check(frame.Close())
+		time.Sleep(10 * time.Millisecond) // The client is now gathering its words.
+		check(f.worker.WriteFile("/show/frame", []byte("pixels"), 0o644))
+		time.Sleep(10 * time.Millisecond)
+		f.Cut("worker")
+		if got := events.within(time.Second); len(got) == 0 || got[len(got)-1] != "close /show/frame" {
+			t.Errorf("a finished file has only %q", got)
 		}
 	})
 }

@@ -82,6 +82,7 @@ type Conn struct {
 	retiring, silenced atomic.Bool
 	workers            crew
 	newest             newestWrites
+	late               lateCloses
 	// No request with an id below inOrderUntil has overtaken one that is still unread. The request lookedAt last renewed that.
 	inOrderUntil, lookedAt atomic.Uint64
 
@@ -225,6 +226,7 @@ func (c *Conn) dispatch(r *Request) {
 		r.mu.Unlock()
 		r.arriving.Store(0)
 		if c.ctx.Err() != nil {
+			c.late.note(r)
 			r.Fail(unix.ENOTCONN)
 		} else if !c.answerOuter(r) {
 			c.handler.Handle(r)
