@@ -16,7 +16,7 @@ The hard part was a writer that dies, since a frame that is rendered again must 
 - The list has room for 32, and the one that has gone longest without a write makes room.
 
 **A killed job's half frame got `close` too.** The mount now looks at the fate of the process that made the last write, as that closes the file. The word of the close then leaves a mark in the list, which the next writer drops. A failed `WriteFile` does the same.
-To go by the last process to close was wrong both ways: a parent that holds a killed job's output closes last, and a killed helper may only have inherited the descriptor. A job that catches its signal and exits counts as finished, as does any in a mount that cannot see its processes.
+To go by the last process to close was wrong both ways: a parent that holds a killed job's output closes last, and a killed helper may only have inherited the descriptor. The kernel names a process by a lock owner, which it reuses at once. The new test failed by that, so a second close must also be by the same thread. A job that catches its signal and exits counts as finished, as does any in a mount that cannot see its processes.
 
 | Passed over | Why |
 | --- | --- |

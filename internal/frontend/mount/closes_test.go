@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,6 +62,8 @@ func TestClosesOutliveServingProcesses(t *testing.T) {
 
 // holdPastClose writes a file and closes it. A socket holds it until release is called, so the test chooses when the mount hears of that.
 func holdPastClose(t *testing.T, in folder, name string) (release func()) {
+	syscall.ForkLock.RLock() // No other test's child must inherit the file, and close it later.
+	defer syscall.ForkLock.RUnlock()
 	file := in.open(name, os.O_WRONLY|os.O_CREATE)
 	writeAt(t, file, 0, "pixels")
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
@@ -131,6 +134,7 @@ func TestTheStopOfABusyMountTellsOfEachClose(t *testing.T) {
 }
 
 func TestAKilledJobFinishesNoFile(t *testing.T) {
+	needRoot(t)
 	a, b := twoMounts(t)
 	// Each shell inherits a descriptor, as a job does its output.
 	run := func(script string, file *os.File) {
@@ -144,7 +148,8 @@ func TestAKilledJobFinishesNoFile(t *testing.T) {
 		"half":      {"echo half; kill -9 $$"},
 		"retried":   {"echo half; kill -9 $$"},
 		"whole":     {"echo whole"},
-		"inherited": {"echo whole", "kill -9 $$"},
+		"inherited": append([]string{"echo whole"}, slices.Repeat([]string{"kill -9 $$"}, 20)...),
+		"followed":  append([]string{"echo half; kill -9 $$"}, slices.Repeat([]string{"true"}, 20)...),
 	} {
 		file := b.open(name, os.O_WRONLY|os.O_CREATE)
 		for _, script := range scripts {
@@ -152,7 +157,7 @@ func TestAKilledJobFinishesNoFile(t *testing.T) {
 		}
 		must(t, file.Close())
 	}
-	b.signal(t, unix.SIGTERM)
+	must(t, unix.Unmount(b.dir, unix.MNT_DETACH))
 	must(t, b.process.Wait())
 	retry := a.open("retried", os.O_WRONLY)
 	writeAt(t, retry, 0, "whole")

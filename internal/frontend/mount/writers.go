@@ -40,13 +40,15 @@ func (h *handle) writesOn() {
 func (h *handle) noteWriter(in *fuse.WriteIn) {
 	if h.writesOn(); h != nil && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		h.writer.Store(in.LockOwner)
+		h.writerClosed.Store(0)
 	}
 }
 
 // noteCloser goes by the fate of the process that has last written, if that is known. Another may merely have inherited the descriptor.
 func (h *handle) noteCloser(r *request, owner uint64) {
 	h.killed.Store(h.IsMaker() && isInterrupted(r))
-	if writer := h.writer.Load(); writer != 0 && writer != owner {
+	// The kernel soon gives the owner of a process that has exited to another, so a second close must be by the same thread.
+	if writer := h.writer.Load(); writer != 0 && (writer != owner || !h.writerClosed.CompareAndSwap(0, r.Pid) && h.writerClosed.Load() != r.Pid) {
 		return
 	}
 	if killed := h.killed.Load() || !h.IsMaker() && r.Thread().DiesOfASignal(); h.Abandoned.Swap(killed) != killed {
