@@ -11,11 +11,21 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 func TestAStatBelowAChangingFolderDoesNotAskItsOwner(t *testing.T) {
 	needRoot(t)
-	m := newMeter(t)
+	m := newMeterOn(t, 1, func(c *simcluster.Cluster) {
+		for _, name := range c.Names(simcluster.AllNodes) { // So a folder that has changed twice never regains its lease.
+			c.Clock(string(name)).SetDrift(-1)
+		}
+		mount.StopCooling()
+		mount.AwaitCallers()
+	})
 	m.mkdirs("show/below")
 	const calls = 10
 	roundTrips := func(name string, want error) int {
@@ -25,16 +35,21 @@ func TestAStatBelowAChangingFolderDoesNotAskItsOwner(t *testing.T) {
 		}
 		return m.read().Cost.RoundTrips
 	}
-	// A round shows nothing if the folder has a lease by its end, and the mount cannot see the call of a starved thread.
-	var below, itself int
-	for round, began := 0, time.Now(); time.Since(began) < time.Minute; round++ {
-		m.mkdirs(fmt.Sprint("show/", round))
-		below, itself = roundTrips("show/below/absent", unix.ENOENT), roundTrips("show", nil)
+	for change := range 3 { // The first recalls a lease, and the next makes the folder hot.
+		roundTrips("show/below/absent", unix.ENOENT)
+		m.mkdirs(fmt.Sprint("show/", change))
+	}
+	for first := time.Now(); ; {
+		began := time.Now()
+		below, itself := roundTrips("show/below/absent", unix.ENOENT), roundTrips("show", nil)
 		if below < calls/2 && itself >= calls {
 			return
 		}
+		// A starved mount's other leases may run out. Only that excuses a round.
+		if itself < calls || time.Since(began) < clock.LeaseTerm/3 || time.Since(first) > time.Minute {
+			t.Fatalf("%d stats below the folder took %d round trips, and as many of the folder took %d", calls, below, itself)
+		}
 	}
-	t.Errorf("%d stats below the folder took %d round trips, and as many of the folder took %d", calls, below, itself)
 }
 
 func TestEveryStatOfAChangingFolderSeesItsLastChange(t *testing.T) {

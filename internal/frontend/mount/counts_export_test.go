@@ -13,6 +13,20 @@ const AttrTimeout = attrTimeout
 // StopWatches keeps the mounts that are served from now on from leasing open files in the background.
 func StopWatches() { betweenWatches = time.Hour }
 
+// StopCooling has the mounts that are served from now on remember for good that a folder got no lease.
+func StopCooling() { leastUnleased, mostUnleased = time.Hour, time.Hour }
+
+// AwaitCallers has them begin a GETATTR only once its caller is asleep, since the call of a starved thread cannot be seen.
+func AwaitCallers() {
+	getattr := operations[fusedev.Getattr]
+	operations[fusedev.Getattr] = func(fs *fileSystem, r *request, n *node) error {
+		if !isOwn(r) {
+			_, _ = r.Thread().AwaitCall(r.Context()) // The handler meets any error again.
+		}
+		return getattr(fs, r, n)
+	}
+}
+
 // Tap shows a test the requests of a mount in its own process.
 type Tap struct {
 	fusedev.Handler

@@ -74,11 +74,11 @@ type meter struct {
 
 func newMeter(t *testing.T) *meter { return newMeterOn(t, 1) }
 
-// newMeterOn runs the test again as the host. In that process it never returns.
-func newMeterOn(t *testing.T, shards int) *meter {
+// newMeterOn runs the test again as the host. In that process it never returns, and runs the stages before it mounts.
+func newMeterOn(t *testing.T, shards int, stages ...func(*simcluster.Cluster)) *meter {
 	devtest.NeedFUSE(t)
 	if dir := os.Getenv(hostVariable); dir != "" {
-		if err := serveHost(dir, shards, os.NewFile(3, "answers")); err != nil {
+		if err := serveHost(dir, shards, stages, os.NewFile(3, "answers")); err != nil {
 			fmt.Fprintln(os.Stderr, "the counting host:", err)
 			os.Exit(1)
 		}
@@ -134,7 +134,7 @@ type host struct {
 }
 
 // serveHost answers a meter until its standard input ends.
-func serveHost(dir string, shards int, answers io.Writer) (err error) {
+func serveHost(dir string, shards int, stages []func(*simcluster.Cluster), answers io.Writer) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	defer volume.RuleProofFollows.Omit()() // No answer waits for that sync, which comes at a time of its own.
@@ -163,6 +163,9 @@ func serveHost(dir string, shards int, answers io.Writer) (err error) {
 		}
 	}
 
+	for _, stage := range stages {
+		stage(c)
+	}
 	mount.StopWatches()
 	taps := mount.TapMounts(func(op fusedev.Opcode) { h.note(func() { h.requests = append(h.requests, op.String()) }) })
 	ended := make(chan error)
