@@ -148,7 +148,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Trimming a request, and the first touch](mount-requests.md). Why did the mounts use more processor time than all the nodes?
 - [Names without timeouts](names.md). Why did the kernel keep hardly any name?
 - [Kept names](kept-names.md). How can it keep absent names and folders' names for ever, and still never be stale?
-- [Polling, and the mount's priority](polling.md). How does a request avoid waking a worker, and waiting behind a renderer?
+- [Polling, and the mount's priority](polling.md). Why does the mount keep its niceness, and neither poll nor ask for a short slice?
 - [Cheaper requests, and lanes](lanes.md). Why does a `stat` still take two round trips, and why do no workers follow their callers?
 - [Node ids, and folders that move](node-ids.md). How do handles stay valid across restarts and other workers' renames?
 - [Moving folders without making a loop](folder-moves.md). How are two crossed renames kept apart without a global lock?

@@ -12,7 +12,6 @@ Testers, all models, tried the new features on real processes. Their losses and 
 
 ## The mount
 
-- Since it [polls](polling.md), a busy worker's median `stat` has gone from 47 to 98 µs, and an open's from 250 to 328, while the p99 fell. Render workers are busy, so this must be traced or undone.
 - In that guest, a mount once logged at its unmount that its serving process had panicked, with no trace.
 - One read under a lock came back short across a cut of 13 s. It had probably lost the lock.
 

@@ -17,6 +17,5 @@ Each was suspected by a tester, or admitted in the manual.
 | A change to a name may wait 650 ms or 1.65 s for another mount's kernel | Gone with the timeouts on names. Only a busy folder's name waits, for 120 ms. |
 | `close` waits out an outage if its process has an `fcntl` lock | No bug. The lock must be free when `close` returns, and calls wait in an outage. |
 | Deadlocks of locks are not detected, `fallocate` reserves nothing, a FIFO connects one mount, and there are no ACLs, quotas or access times | Features that are absent, and that [the manual](../docs/reference/posix.md) does not promise. No answer about data or names is wrong for them, and an ACL is refused, never half kept. |
-| `TestAStatBelowAChangingFolderDoesNotAskItsOwner` failed twice at a load near 200 | No wrong answer. With 24 busy loops on its four cores it failed 1 run in 20, saying that the folder's own `stat` calls took no round trip. The meter's readings are then slower than the 2 s for which a changed folder gets no lease, so no round staged anything. |
 | `TestGetcwdFollowsAnotherMountsMoveAtOnce` failed once at that load | Not kept names. It passed 60 runs beside those loops, but fails if its mount is stopped again and again for up to 1.5 s. A trace showed the shard's lease running down to nothing, after which a prompt rename waits for nobody. That is [N25](bugs/N25-getcwd-lags.md)'s mount that is cut off. The search found a case that needs no load, which is fixed there. |
 | A look-up by overlayfs or nfsd at a shut gate may get ESTALE | Real for overlayfs, and fixed. Its listing looks whiteouts up, took the error for "no whiteout", and showed a removed file (`TestAnOverlayShowsNoRemovedFileAtAGate`). The innermost function of the caller's stack now decides, and each look-up that has no lock waits. A caller that does have the folder's lock, as nfsd's changes do in older kernels, is still sent back if a kept name has become false and the lock has been busy for a second. It could only be let go on with a wrong answer, and nfsd was not at hand to try. |

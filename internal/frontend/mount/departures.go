@@ -78,7 +78,8 @@ func kernelsParent(ops *nameOps, n *node) fusedev.NodeID {
 		return 0
 	}
 	defer func() { _ = unix.Close(own) }()
-	defer ops.beginOwnCall()()
+	ops.ownCalls.Add(1)
+	defer ops.ownCalls.Add(-1)
 	parent, err := unix.Openat(own, "..", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0

@@ -34,13 +34,6 @@ var processID = os.Getpid()
 // isOwn reports whether a request comes from a thread of this process.
 func isOwn(r *request) bool { return r.Pid != 0 && unix.Tgkill(processID, int(r.Pid), 0) == nil }
 
-// beginOwnCall comes before each call that may send this process a request.
-func (calls *selfCalls) beginOwnCall() (end func()) {
-	calls.ownCalls.Add(1)
-	calls.conn.ExpectOwnRequests()
-	return func() { calls.ownCalls.Add(-1) }
-}
-
 func pathOf(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
 
 // reopenRoot is OpenRoot with other flags than O_PATH.
@@ -126,7 +119,8 @@ func (calls *selfCalls) openByHandle(n *node, flags int) (int, error) {
 	if calls.withheld.Handles {
 		return 0, unix.EPERM
 	}
-	defer calls.beginOwnCall()()
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
 	root, err := calls.reopenRoot(unix.O_RDONLY | unix.O_DIRECTORY)
 	if err != nil {
 		return 0, err
@@ -136,7 +130,8 @@ func (calls *selfCalls) openByHandle(n *node, flags int) (int, error) {
 }
 
 func (calls *selfCalls) openByName(n *node, flags int) (int, error) {
-	defer calls.beginOwnCall()()
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
 	root, err := calls.conn.OpenRoot()
 	if err != nil {
 		return 0, err
@@ -168,7 +163,8 @@ func (calls *selfCalls) kernelStat(n *node) (stat unix.Statx_t, _ error) {
 }
 
 func (calls *selfCalls) sizeOf(own, sync int) (uint64, error) {
-	defer calls.beginOwnCall()()
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
 	var stat unix.Statx_t
 	err := unix.Statx(own, "", unix.AT_EMPTY_PATH|sync, unix.STATX_SIZE, &stat)
 	return stat.Size, err
@@ -183,7 +179,8 @@ func (calls *selfCalls) awaitInodeLock(n *node) (locked bool) {
 		return errors.Is(err, unix.ENOENT)
 	}
 	defer func() { _ = unix.Close(own) }()
-	defer calls.beginOwnCall()()
+	calls.ownCalls.Add(1)
+	defer calls.ownCalls.Add(-1)
 	path := pathOf(own)
 	err = n.ends.queue(func() error { return unix.Removexattr(path, "system.shoal") })
 	if errors.Is(err, unix.EROFS) && !shunned && !calls.client.Facts().ReadOnly { // programs may still write through a bind mount

@@ -92,7 +92,8 @@ func (v *voucher) isOn() bool { return v.state.Load() == vouches && v.conn.Gives
 func (v *voucher) do(end <-chan time.Time, call func()) bool {
 	done := make(chan struct{})
 	own := func() {
-		defer v.beginOwnCall()()
+		v.ownCalls.Add(1)
+		defer v.ownCalls.Add(-1)
 		defer close(done)
 		call()
 	}

@@ -100,8 +100,6 @@ func newConn(hidden *fusedev.Conn, root int, opts Options) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(root))
 	}
-	opts.Mount.AlsoPoll(hidden)
-	openers.before = hidden.ExpectOwnRequests
 	return &Conn{Conn: hidden, opts: opts, openers: openers, files: map[fusedev.NodeID]*File{}}, nil
 }
 

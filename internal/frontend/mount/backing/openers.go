@@ -14,14 +14,13 @@ const openerThreads = 4
 // openers are the threads that open backing files. Such an open waits for this very process, so they run apart from the hidden
 // connection's device.
 type openers struct {
-	root   int
-	calls  chan func()
-	before func() // each call
+	root  int
+	calls chan func()
 }
 
 // startOpeners takes over the descriptor of the hidden root. The threads can use only that, and the mount's own device.
 func startOpeners(root, mountDevice int) (*openers, error) {
-	o := &openers{root: root, calls: make(chan func())}
+	o := &openers{root, make(chan func())}
 	for range openerThreads {
 		if err := thread.RunApart(o.calls, root, mountDevice); err != nil {
 			close(o.calls)
@@ -33,7 +32,6 @@ func startOpeners(root, mountDevice int) (*openers, error) {
 
 // do runs a call on one of the threads.
 func (o *openers) do(call func()) {
-	o.before()
 	done := make(chan struct{})
 	o.calls <- func() {
 		defer close(done)

@@ -33,10 +33,10 @@ const (
 	cancelAfter = time.Second
 )
 
-// ReserveProcessors makes up for the idle workers of some connections, and for the pollers' watch. Each keeps one of Go's processors while it waits in its
+// ReserveProcessors makes up for the idle workers of some connections. Each keeps one of Go's processors while it waits in its
 // read, until the runtime notices. If they kept all of them, an answer from the network would wait for 10 to 20 ms.
 func ReserveProcessors(connections int) {
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), connections*maxIdleWorkers+3))
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), connections*maxIdleWorkers+2))
 }
 
 // Handler is a file system.
@@ -77,10 +77,9 @@ type Conn struct {
 	ctx                context.Context
 	idle               atomic.Int32 // workers that wait for a request, or are about to
 	spareUntil         atomic.Int64 // an id of a request
-	poller             *poller
 	replying           atomic.Int32
 	retiring, silenced atomic.Bool
-	workers            crew
+	workers            sync.WaitGroup
 	newest             newestWrites
 	late               lateCloses
 	// No request with an id below inOrderUntil has overtaken one that is still unread. The request lookedAt last renewed that.
@@ -92,14 +91,11 @@ type Conn struct {
 }
 
 func newConn(device *os.File, opts Options) *Conn {
-	c := &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
-	c.poller = &poller{home: c, pollFor: pollFor, stuckAfter: stuckAfter}
-	c.idle.Store(1) // The first worker counts from now on, so that no poller takes a request before Serve.
-	return c
+	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
 }
 
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,
-// and another waits for the next, except while polling.go applies. So workers are bounded by the threads that are inside the file system.
+// and one more always waits for the next. So workers are bounded by the threads that are inside the file system.
 func (c *Conn) Serve(ctx context.Context, handler Handler) error {
 	c.ctx, c.handler = ctx, handler
 	if c.left.Alone != nil {
@@ -111,19 +107,13 @@ func (c *Conn) Serve(ctx context.Context, handler Handler) error {
 		}
 	}()
 	go c.giveUpAbandoned()
-	c.startWorker()
-	c.workers.await()
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.addWorker()
+	c.workers.Wait()
 	return c.err
 }
 
 func (c *Conn) addWorker() {
 	c.idle.Add(1)
-	c.startWorker()
-}
-
-func (c *Conn) startWorker() {
 	c.workers.Go(func() {
 		r := c.newRequest(c.inbox.cells.take())
 		defer c.enlist(r)()
@@ -153,48 +143,24 @@ func (c *Conn) enlist(r *Request) (retire func()) {
 	}
 }
 
-// work is a worker's life. It counts as idle at first.
 func (c *Conn) work(r *Request) error {
-	for p := c.poller; ; {
+	for {
 		if err := r.receive(); err != nil {
-			c.workers.fail()
 			return err
 		}
-		id, idle := int64(r.Unique), c.idle.Add(-1)
-		var own *shift
-		if p.note(r) && c == p.home {
-			own = p.begin()
-		}
-		if idle == 0 && p.shift.Load() == nil {
+		id := int64(r.Unique)
+		if c.idle.Add(-1) == 0 {
 			c.addWorker()
 			c.spareUntil.Store(min(max(c.spareUntil.Load(), id)+spareFor, id+(maxIdleWorkers-minIdleWorkers)*spareFor))
 		}
-		if r.serve(own); own != nil {
-			p.poll(own, r, false)
-		}
-		if own == nil && p.shift.Load() != nil || own != nil && c.workers.hasFailed() {
-			p.end(own)
+		c.watchBacklog(r.Unique)
+		c.dispatch(r)
+		r.releaseBuffer()
+		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+spare, maxIdleWorkers) {
 			return nil
 		}
-		spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor
-		stays := int64(c.idle.Load()) < min(minIdleWorkers+spare, maxIdleWorkers)
-		if stays {
-			c.idle.Add(1)
-		}
-		if p.end(own); !stays {
-			return nil
-		}
+		c.idle.Add(1)
 	}
-}
-
-// serve follows receive. The shift is nil unless the worker is one of its pollers.
-func (r *Request) serve(s *shift) {
-	r.shift.Store(s)
-	r.conn.watchBacklog(r.Unique)
-	r.conn.dispatch(r)
-	r.shift.Store(nil)
-	r.releaseBuffer()
-	r.conn.poller.lastAt.Store(int64(sinceStart()))
 }
 
 func (c *Conn) dispatch(r *Request) {
@@ -219,8 +185,7 @@ func (c *Conn) dispatch(r *Request) {
 	default:
 		r.mu.Lock()
 		if r.ctx == nil || r.ctx.Err() != nil {
-			ctx, cancel := context.WithCancel(c.handler.Context(r.Notes()))
-			r.ctx, r.cancel = requestContext{ctx, r}, cancel
+			r.ctx, r.cancel = context.WithCancel(c.handler.Context(r.Notes()))
 		}
 		r.serving = r.describe()
 		r.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"runtime"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,15 +31,11 @@ func (id ID) AwaitsLock() bool {
 	return err == nil && s.letter == 'D'
 }
 
-const (
-	// promptNice gives a thread nine times the share of an ordinary one.
-	promptNice = -10
-	// promptSlice is the shortest that Linux allows, from 6.12 on. It changes no share, but lets a thread that wakes run first.
-	promptSlice = 100 * time.Microsecond
-)
+// promptNice gives a thread nine times the share of an ordinary one.
+const promptNice = -10
 
-// BecomePrompt has all threads of this process, and those that they start, run soon after they wake on a busy machine. Only root gets
-// a larger share too. A policy or a niceness that the operator has chosen stays.
+// BecomePrompt has all threads of this process, and those that they start, run ahead of the others in their scheduling group.
+// Without CAP_SYS_NICE it does nothing. A policy or a niceness that the operator has chosen stays.
 func BecomePrompt() error {
 	for done, more := map[int]bool{}, true; more; { // A thread may start another just before its own turn.
 		tasks, err := os.ReadDir("/proc/self/task")
@@ -53,9 +48,8 @@ func BecomePrompt() error {
 		for _, task := range tasks {
 			id := int(number([]byte(task.Name()), 10))
 			if attr, err := unix.SchedGetAttr(id, 0); !done[id] && err == nil && attr.Policy == unix.SCHED_NORMAL && attr.Nice == 0 {
-				attr.Runtime, done[id], more = uint64(promptSlice), true, true
-				_ = unix.SchedSetAttr(id, attr, 0)                      // The thread may have ended.
-				_ = unix.Setpriority(unix.PRIO_PROCESS, id, promptNice) // It takes CAP_SYS_NICE.
+				done[id], more = true, true
+				_ = unix.Setpriority(unix.PRIO_PROCESS, id, promptNice) // The thread may have ended.
 			}
 		}
 	}
