@@ -14,6 +14,10 @@
 - A mount that is stopped refuses every request, and so lost the releases of its last closes. It now notes those, and waits up to 1 s for them. A handle counts only if no close of it has been refused, since its job may have failed on the stop.
 - The Go client's `Close` hands a spare copy of its word to the kernel before it returns, and waits for no answer. The owner keeps such copies for 200 ms. By then the client's own word has usually come, so they make no record. That costs one message for each written file, and needs level 6.
 
+**Figures.** Fifty real programs each wrote two files and exited at once. A watcher heard 50 of the 100 closes without the spare word, and all with it.
+`bench create-own` ran three times each way, alternately, with three nodes and all clients on three cores of a busy machine. Four Go clients made 2,730, 2,792 and 2,768 files a second without the spare word, and 2,581, 2,316 and 2,861 with it. The servers took 4.5 operations for a file in place of 3.4.
+One mount made 652, 578 and 853 without [the look at a closing writer's fate](F51-a-close-while-another-worker-writes.md), which reads one file in `/proc`, and 672, 644 and 716 with it.
+
 **What is left.** A writer that closes and is cut off looks like one that was cut off first. So a whole fix must have `close` wait for the owner's answer, which costs each file a round trip and a commit, and holds every close up in an outage. A client that ends waits 1 s for its last words. To wait for longer would hold up every unmount in an outage, and any bound leaves the gap. The owner could drop the name of a client that has gone, but it cannot tell a finished file from one that was cut off.
 
 **Tests.** `mount.TestClosesOutliveServingProcesses`, `TestTheCloseThatEndsALazyUnmountIsTold`, `TestAForcedUnmountFinishesNoOpenFile`, `watch.TestASuccessorTellsAtOnceOfTheFilesThatAreClosed` and `fsclient.TestADraftOutlastsTheWordOfItsClose` are for the fix. The first fails without either the early word or the saved flag. The second at first passed with the unmount's step left out. The mount's own descriptors of folders had kept the file system alive, so the kernel dropped no release. The test now waits until those are closed, and fails without the step.
