@@ -27,6 +27,33 @@ A longer call gained nothing, since the kernel sends a direct write one request 
 - **`copy_file_range`** reads up to eight pieces, writes them as a chain, and answers with their count.
 - **`cp`** writes by an empty file's `st_blksize`, which is now 8 MiB. Python buffers a new file by that size too.
 
+## A count that is too small
+
+The kernel counts only the requests that it has sent, and takes each from the caller's memory when its turn comes. If one never comes, its piece has landed all the same. At first we documented that, but 0.5.0 had no such exception.
+
+| What ends the call early | Before | Now |
+| --- | --- | --- |
+| Part of the buffer cannot be read from the start. | No chain began, since the mount could not read it either. | The same. A chain also lies in one mapping, since the mount's read passes over protection keys. |
+| A signal is handled. | The kernel goes on with the call. | The same |
+| The file behind the buffer is truncated. | 8 MiB landed, and 3 were reported. | Only private memory of no file is written ahead. |
+| Another thread unmaps or protects the buffer. | 8 MiB landed, and 3 were reported. | Only a process with one thread is written ahead. |
+| The writer is killed, and another process has its descriptor, as in `{ dd; echo; } >file`. | The offset could be 7 MiB short of what had landed. | The writer must have opened the file itself, and have no child. |
+| The mount is stopped. | 8 MiB landed, and 2 were reported. | The mount begins no more chains, and waits up to 3 s for the rest of their calls. |
+
+No reply can count more than its request, and to take the bytes back would undo what others have read. So the mount does not begin a chain that somebody else could cut short.
+`cp`, `dd of=`, and a plain Python script keep their chains, and so do `copy_file_range` and the Go client, whose counts are our own.
+
+A program with threads has 0.5.0's way again. One Python process wrote 64 MiB in calls of 8 MiB, first alone and then with an idle thread, in five rounds on one cluster. Three nodes had their journals in memory, and shared three cores of a busy machine with it.
+
+| Median and range, MiB/s | Alone, with chains | With a thread |
+| --- | --- | --- |
+| Flat | 123 (121 to 135) | 113 (96 to 119) |
+| Zoned | 94 (68 to 105) | 77 (69 to 83) |
+
+Those cores were full, so the loss is larger where there are more. On the quiet machine below, `cp` made 207 MiB/s with chains, and lone writes of 1 MiB made 118.
+
+Two kinds of case remain. A call that a fault leaves in doubt, as when both processes of its mount are killed, has up to 8 MiB in doubt and not one. And `/proc` does not show memory that is shared with a process that is no child, or a descriptor that was passed to one.
+
 ## Where a large write's time goes
 Each process noted the time at each step, with three nodes on four cores of a busy machine and journals in memory. One write of 1 MiB took 4.7 to 5.2 ms.
 
