@@ -4,7 +4,7 @@ Testers, all models, tried the new features on real processes. Their losses and 
 
 ## Stalls
 
-- A `create` waited over 66 s while its node answered, in a draft of a test of truncations beside long writes. The nodes logged nothing.
+- A `create` waited over 66 s while its node answered, in a draft of a test of truncations beside long writes. The nodes logged nothing. It did not show again in 220 s of truncations, long writes, removals and creates from two mounts: the longest of 8,594 creates took 0.6 s.
 - A clone of a busy tree of 2,200 files neither ended nor failed in 150 s, at a load of 45. A smaller one failed cleanly.
 - In an emulated guest with Linux 6.12, `shoal check watch` failed both of its runs, with stalls of 14.4 and 10.8 s. Release 0.5.0 passed both, with 7.0 and 9.7 s. It needs a quiet machine.
 - A killed job took 6.28 s to end, where 6.2 is promised.

@@ -17,6 +17,9 @@
 | Ask again until the change shows. | Each append to a shared log would cost the other appenders more round trips. |
 | **The request for the lease says that a change is unanswered, and the owner looks among that client's stored answers.** | It needs no more messages and no more state, and holds through a failover. An owner of 0.5.0 ignores it. |
 
+**Cost.** Two pairs of mounts each truncated and wrote two files for 90 s, on three cores. The median truncation took 46 to 53 ms without the wait, and 47 with it. One of 3,369 took over 1 s without it, and five of 3,555 with it, the longest 2.0 s.
+That was not traced. By reading, a write that lands between two truncations makes the first one's revocation wait out its limit, since the write's answer waits for that revocation.
+
 **What remains** is what [posix.md](../../docs/reference/posix.md#what-the-kernel-makes-impossible) says of faults: a writer or a third mount that stalls for over 1.5 s, or a long write whose next request fails after the truncation. A revocation that waited longer would lose its mount's leases.
 
 **Tests.** `mount.TestATruncationWaitsForAnUnansweredChangeThatItOvertakes` and `TestATruncationWaitsForASlowCallerThatItOvertakes` stage the two ways.
