@@ -134,6 +134,20 @@ Those loops were new in each spell, which a renderer is not. So the second batch
 - **The slice was removed.** It takes a tenth to a fifth off the p99 of 16 callers, but leaves their mean much as it was, and a task waits for the sum of its calls. In a shared session their opens cost a sixth more processor time, and `job-starts` was slower in all six runs with the slice than in any of the three with neither. We guess that the worker then preempts a caller which was about to sleep anyway.
 - **The niceness stays.** In a shared session it takes 11 to 19% off the mean of 16 callers. Their p99 falls for `stat` and tiles, and is level for opens. Those opens cost up to 8% more processor time. In a session of its own it changes nothing, and `job-starts` is level.
 
+## `ls-l` and `tile`
+They were [0.91 and 0.96 of 0.5.0](figures-of-0.6.0.md) before polling, so we looked again without it, on the same six cores with no loops. The two versions ran in shuffled order.
+
+| | 0.5.0 | without polling |
+| --- | --- | --- |
+| `ls-l`, eight runs of 1 s: the range of their medians, ms | 34 to 46 | 40 to 44 |
+| the same, three runs of 8 s | 33, 39, 40 | 36, 37, 44 |
+| `tile`, eight runs of 1 s, µs | 91 to 120 | 91 to 109 |
+| a program in C lists 100 older files and calls `lstat` on each, 25 spells: median, ms | 31.6 | 22.0 |
+| the mount's reads for each such listing | 331 | 212 |
+
+The tile is level, and `ls-l` may still be a few percent slower, which this machine's noise hides. In the last case the mount is asked twice for a file in place of three times, which is what [kept names](kept-names.md) are for. In `ls-l` both versions are asked about twice, so it shows only their cost. We did not find why 0.5.0 needs fewer there.
+In one profile of each under `ls-l`, our own code's share of the mount's time rose from 24 to 28%, and none of our functions had 1%. So we found nothing cheap to cut, and the loss is not traced to any one change.
+
 ## What stands in the way
 Even a polling server that does nothing makes a `stat` only twice as fast as ours was. Three times needs one request, and so a timeout of one tick on the look-up's attributes.
 A caller that wakes late beside a frozen mount would start that tick too late ([N26](bugs/N26-a-late-caller-keeps-attributes.md)). One way out was only reasoned: a real-time thread sleeps in one `io_submit`, whose first entry is a read that blocks and whose others drop the attributes that were given.
