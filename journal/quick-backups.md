@@ -77,6 +77,8 @@ Three nodes, the command and both buckets shared four cores, on a machine whose 
 
 So a repeat takes 0.095 to 0.099 of the first, which only just meets the aim of a tenth. About 9 s of it are some sixty requests in turn that every backup makes: the test of the target, the turn, the snapshot, the catalog and the snapshot's deletion. Their order is what keeps overlapping backups safe.
 
+The last backup was restored. Both trees counted 20,008,333 entries, the imported and cloned files had the same bytes, and `shoal find --share 1/16 --json` gave the same 1.37 million lines.
+
 ## What stands in the way
 
 - **A small tree gains nothing.** With a million entries on the usual 1,024 shards, the first backup took 25.6 s, and repeats 25.6 and 26.1 s, where a repeat that read everything took 22.2 s. The shards go 64 at a time, and each waits for a flush and about a dozen requests. The snapshot alone rewrites each shard's newest run, so 82 of 237 MiB were sent again.
