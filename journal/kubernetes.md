@@ -17,7 +17,7 @@ A model that tried Shoal as a studio would put a mount in a pod of its own. Kill
 So the driver enters the mount and network namespaces of process 1, by `setns` on a locked thread and an `exec`. Its image is then one file, and it needs no propagation of mounts. It copies itself to the host, since
 a keeper starts its successors from a path. A host without systemd would kill the mounts with the pod's control group, so the manifest asks for `/run/systemd/system`, and the pod does not start there.
 
-The driver keeps no list of volumes. A mount's name is a digest of the credential and the flags, and the table of mounts says what is bound. A serial would have been no name, since anybody can copy a certificate.
+The driver notes only each target's folder. A mount's name is a digest of the credential and the flags, and the table of mounts says what is bound. A serial would have been no name, since anybody can copy a certificate.
 
 ## Why not `k8s.io/mount-utils`
 It was the plan. But it binds by running `mount` with a path, and the driver is root on the host while a pod can turn any name into a link between a check and that call. `openat2`, `open_tree`, `mount_setattr` and `move_mount` have no such gap,
@@ -34,6 +34,18 @@ The name of a mount stood for its credential, and [`remount --credential`](repla
 
 Refusing all replacements would have been shorter, but a long job could then not outlast its credential. Trying each pod's secret on the cluster would still bind it to a mount that ignores a later revocation.
 A restart that is refused leaves the file, which costs only a second mount. A pod with `hostPID` is not told from the host, and its user 0 can signal the mount anyway.
+
+## What a tester's leads came to
+
+| what happened | cause | now |
+| --- | --- | --- |
+| A target was published again for another folder, and kept the old one. | Only its limits were compared. The table of mounts cannot tell either, since it follows renames, and a restarted kubelet asks for the old name. | A file in `targets/` has the folder that was asked for, and any other gets `AlreadyExists`. |
+| A revoked secret was published, and so was that of a removed project. | The driver only opened the folder. The mount's leases outlast a revocation by seconds, and its root can be opened after it has been removed. | The driver first reads `system.shoal.confirm`, for which the mount always asks the root's owner. |
+| Wrong flags passed the driver's start. | They were only parsed. | Their values are checked too. The host's disks are not, since a driver that does not start lets no pod end. |
+| With `--metrics-listen`, a second credential could not mount. | The first mount had the port. | The second serves it once it is free, as any unattended mount does. |
+
+The second row could also fail `TestAVolumeGetsOnlyWhatItsSecretAndItsFolderAllow` by chance. It waits until a listing is refused, which asks a node, and then expected that of a bind, which a lease could still answer.
+A client of the driver's own could have asked as well. But that takes a handshake for each pod, and an `--addr` that still answers, where a mount knows all the nodes.
 
 ## What is left out
 - **A controller.** A farm shares folders that exist. Nothing is provisioned.

@@ -17,8 +17,4 @@ Testers, all models, tried the new features on real processes. Their losses and 
 
 ## Kubernetes
 
-- A removed project's credential is published, and a create then gives ENOENT.
-- Bad mount flags pass the driver's start, and then fail every pod. With `--metrics-listen`, a host's second credential cannot mount.
 - A volume cannot be idmapped, so pods with `hostUsers: false` probably cannot start.
-- Publishing a target again succeeds for another folder, and keeps the old one.
-- Straight after a revocation, a pod with the revoked secret was once published for `/`, though it could not list it.

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
+	"github.com/shoal-fs/shoal/internal/frontend/sitecache"
 	"github.com/shoal-fs/shoal/internal/ops/csidriver"
 )
 
@@ -74,7 +77,8 @@ version starts, they go on with that, as after "shoal remount".`,
 
 // csiMountFlags adds the cluster to the flags for the driver's mounts. It checks them now, or the first pod would find the mistake.
 func csiMountFlags(target reach, given []string) ([]string, error) {
-	flags := mountCommand().Flags()
+	mount := mountCommand()
+	flags := mount.Flags()
 	if err := flags.Parse(given); err != nil {
 		return nil, fmt.Errorf("in the flags for the mounts: %w", err)
 	} else if flags.NArg() > 0 {
@@ -85,6 +89,9 @@ func csiMountFlags(target reach, given []string) ([]string, error) {
 			return nil, fmt.Errorf("the driver sets the mounts' --%s", own)
 		}
 	}
+	if err := checkMountValues(mount); err != nil {
+		return nil, fmt.Errorf("in the flags for the mounts: %w", err)
+	}
 	if target.dir != "" {
 		dir, err := filepath.Abs(target.dir)
 		return append(given, "--dir", dir), err
@@ -92,4 +99,29 @@ func csiMountFlags(target reach, given []string) ([]string, error) {
 		return nil, errors.New("name the cluster: a local one with --dir, any other with --addr")
 	}
 	return append(given, "--addr", strings.Join(target.addrs, ",")), target.checkAddresses()
+}
+
+// checkMountValues finds what a mount would refuse on any host. It leaves out the host's disks and ports, since a driver that
+// does not start cannot let pods end either.
+func checkMountValues(mount *cobra.Command) error {
+	flags := mount.Flags()
+	text := func(name string) string { return flags.Lookup(name).Value.String() }
+	bytes := func(name string) int64 { return int64(*flags.Lookup(name).Value.(*size)) }
+	via, _ := flags.GetStringSlice("via") // The flag exists.
+	_, err := (&logging{level: text("log-level"), format: text("log-format")}).open(mount)
+	for _, name := range []string{metricsFlag, debugFlag} {
+		if addr := text(name); addr != "" {
+			if _, port, bad := net.SplitHostPort(addr); bad != nil || !isPort(port) {
+				err = errors.Join(err, fmt.Errorf("--%s %q is no host:port", name, addr))
+			}
+		}
+	}
+	cache := diskcache.Options{Folder: text("cache"), Bytes: bytes("cache-disk")}
+	return errors.Join(err, checkMountMemory(mount, bytes("max-memory"), bytes("cache-memory")), sitecache.CheckAddrs(via),
+		checkDiskCache(cache, os.DevNull, true, true))
+}
+
+func isPort(text string) bool {
+	_, err := net.LookupPort("tcp", text)
+	return err == nil
 }

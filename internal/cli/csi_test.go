@@ -40,12 +40,19 @@ func TestThePackagedDaemonSetRunsAValidCommand(t *testing.T) {
 
 func TestTheDriverRefusesWrongFlagsBeforeAnyPodComes(t *testing.T) {
 	for args, want := range map[string]string{
-		"":                                      "name the cluster",
-		"--addr store1":                         "not the address of a node",
-		"--addr store1:7460 /mnt":               "unexpected argument",
-		"--addr store1:7460 -- /mnt":            "unexpected argument",
-		"--addr store1:7460 -- --zoen a":        "unknown flag",
-		"--addr store1:7460 -- --credential me": "the driver sets",
+		"":                                        "name the cluster",
+		"--addr store1":                           "not the address of a node",
+		"--addr store1:7460 /mnt":                 "unexpected argument",
+		"--addr store1:7460 -- /mnt":              "unexpected argument",
+		"--addr store1:7460 -- --zoen a":          "unknown flag",
+		"--addr store1:7460 -- --credential me":   "the driver sets",
+		"--addr store1:7460 -- --max-memory 1MiB": "at least",
+		"--addr store1:7460 -- --max-memory 1GiB --cache-memory 1GiB": "does not fit",
+		"--addr store1:7460 -- --cache /scratch":                      "go together",
+		"--addr store1:7460 -- --cache scratch --cache-disk 9GiB":     "no working folder",
+		"--addr store1:7460 -- --via office":                          "office",
+		"--addr store1:7460 -- --log-level loud":                      "not a log level",
+		"--addr store1:7460 -- --metrics-listen 9100":                 "no host:port",
 	} {
 		if _, err := parseCSI(strings.Fields("--endpoint unix:///csi.sock " + args)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", args, err, want)

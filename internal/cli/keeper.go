@@ -21,6 +21,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster/tether"
+	"github.com/shoal-fs/shoal/internal/ops/csidriver"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -51,7 +52,7 @@ func keepMount(cmd *cobra.Command, d *daemon, dir, logPath string, keepTrying bo
 	}
 	restarted, automounted := opts.Manager != nil && !awaited, os.Getenv(viaVariable) != ""
 	unattended := keepTrying || restarted || automounted
-	if opts.Files, err = d.listenForServers(opts.Manager.Inherited(), unattended); err != nil {
+	if opts.Files, err = d.listenForServers(opts.Manager.Inherited(), unattended || csidriver.IsSharedMount(dir)); err != nil {
 		return err
 	}
 	if d.tetherPath != "" {
@@ -125,7 +126,7 @@ func installedProgram() (string, error) {
 }
 
 // listenForServers opens the ports, and returns them by their flags. It leaves out those that are inherited.
-// An unattended mount also leaves out one that is in use, as by an earlier mount that a container still has.
+// An unattended mount also leaves out one that is in use, as by an earlier mount that a container still has, or by a driver's other mount.
 func (d *daemon) listenForServers(inherited map[string]*os.File, unattended bool) (map[string]*os.File, error) {
 	files := map[string]*os.File{}
 	for flag, addr := range map[string]string{metricsFlag: d.metricsListen, debugFlag: d.debugListen} {

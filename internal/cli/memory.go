@@ -40,17 +40,23 @@ func limitNodeMemory(limit int64, o *node.Options) error {
 
 // limitMountMemory has the collector keep to a limit, unless that is zero, and fits the mount's caches under it.
 func limitMountMemory(cmd *cobra.Command, limit int64, o *mount.Options) error {
-	switch cache := o.Client.CacheBytes; {
+	if err := checkMountMemory(cmd, limit, o.Client.CacheBytes); err != nil || limit == 0 {
+		return err
+	}
+	o.Client.CacheBytes, o.InodeBytes, o.WriteBytes = min(o.Client.CacheBytes, limit/3), limit/8, limit/4
+	debug.SetMemoryLimit(limit - programBytes)
+	go yieldToLiveHeap(cmd.Context(), limit-programBytes)
+	return nil
+}
+
+func checkMountMemory(cmd *cobra.Command, limit, cache int64) error {
+	switch {
 	case limit == 0:
-		return nil
 	case limit < leastMountMemory:
 		return fmt.Errorf("a mount needs a --max-memory of at least %s", formatSize(leastMountMemory))
 	case cache > limit/3 && cmd.Flags().Changed("cache-memory"):
 		return fmt.Errorf("--cache-memory does not fit under --max-memory: give at most %s, or leave it out", formatSize(limit/3))
 	}
-	o.Client.CacheBytes, o.InodeBytes, o.WriteBytes = min(o.Client.CacheBytes, limit/3), limit/8, limit/4
-	debug.SetMemoryLimit(limit - programBytes)
-	go yieldToLiveHeap(cmd.Context(), limit-programBytes)
 	return nil
 }
 

@@ -2,8 +2,10 @@ package fsclient
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // Nodes returns the addresses of the cluster's steady nodes, as they are last known.
@@ -20,6 +22,16 @@ func (c *Client) Nodes() (addrs []string) {
 func (c *Client) MayExist(ctx context.Context, ino ident.Ino) (bool, error) {
 	err := c.errno(ctx, c.router.Ready(ctx))
 	return ino >= ident.Root && int(ino.Shard()) < c.router.Table().Shards(), err
+}
+
+// ConfirmRoot asks the cluster about the credential's root, whatever leases there are. It fails with EACCES if the credential is
+// refused, and with ENOENT or ESTALE if the root has been removed.
+func (c *Client) ConfirmRoot(ctx context.Context) error {
+	root, _, err := c.fetchInode(ctx, fsop.InodeRequest{Ino: c.facts.Root, Walks: true})
+	if err == nil && root.Nlink == 0 {
+		return syscall.ENOENT
+	}
+	return err
 }
 
 // Refusal is as in route.Router.

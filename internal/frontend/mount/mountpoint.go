@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/moby/sys/mountinfo"
@@ -18,6 +19,18 @@ import (
 // labelXattr is an extended attribute that every file of a mount has and none lists. The kernel checks no permission for
 // the system namespace, so it is answered without the cluster.
 const labelXattr = "system.shoal.mount"
+
+// confirmXattr is empty, and each read of it asks the cluster.
+const confirmXattr = "system.shoal.confirm"
+
+// ConfirmRoot has the mount on a folder do fsclient.Client.ConfirmRoot. It waits for the cluster.
+func ConfirmRoot(dir string) error {
+	for {
+		if _, err := unix.Getxattr(dir, confirmXattr, nil); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
 
 // labelFor names a mount by its cluster and its credential. That is also its source, unless Options gives one.
 func labelFor(credential *creds.Credential) string {

@@ -73,6 +73,11 @@ func (fs *fileSystem) getxattr(r *request, n *node) error {
 	in, rest := fusedev.Parse[fuse.GetXAttrIn](r)
 	if string(rest) == labelXattr+"\x00" {
 		return replySized(r, in.Size, []byte(fs.label))
+	} else if string(rest) == confirmXattr+"\x00" {
+		if err := fs.client.ConfirmRoot(r.Context()); err != nil {
+			return err
+		}
+		return replySized(r, in.Size, nil)
 	}
 	name, _, err := fs.cutXattrName(rest)
 	if err != nil {

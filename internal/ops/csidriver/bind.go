@@ -2,10 +2,12 @@ package csidriver
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +22,19 @@ var (
 	errOtherMount = errors.New("the target has another mount")
 	errNoFolder   = errors.New("the tree has no such folder")
 )
+
+// confirm has the nodes judge a mount's credential now. Its leases outlast a revocation, and its root outlasts a project.
+func confirm(tree string) error {
+	switch err := mount.ConfirmRoot(tree); {
+	case errors.Is(err, unix.EACCES):
+		return fmt.Errorf("%w: the credential has expired or has been revoked, or this host is evicted", err)
+	case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ESTALE):
+		return fmt.Errorf("%w: the credential's project has been removed", errNoFolder)
+	case err != nil:
+		return fmt.Errorf("ask the cluster about the credential: %w", err)
+	}
+	return nil
+}
 
 // detachedBind returns a bind mount of a folder that is not yet in any place. It waits for the cluster.
 //
@@ -60,8 +75,9 @@ func detachedBind(tree, folder string, l limits) (*os.File, error) {
 	return bind, nil
 }
 
-// isBound reports whether a target has a working mount with these limits. It does not wait for the cluster.
-func isBound(target string, l limits) (bool, error) {
+// isBound reports whether a volume's target has a working mount of its folder, with its limits. It does not wait for the cluster.
+func (t *targets) isBound(v volume) (bool, error) {
+	target, l := v.target, v.limits
 	top := fusedev.TopMount(target)
 	if top == nil {
 		return false, nil
@@ -72,7 +88,18 @@ func isBound(target string, l limits) (bool, error) {
 	if slices.Contains(options, "ro") != l.readOnly || l.noExec && !slices.Contains(options, "noexec") { // The whole tree may be noexec.
 		return false, fmt.Errorf("%w, with the options %s", errOtherMount, top.Options)
 	}
-	return !fusedev.IsDead(target), nil
+	if fusedev.IsDead(target) {
+		return false, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	folder, err := os.ReadFile(t.note(target))
+	if err != nil {
+		return false, fmt.Errorf("%w, of an unknown folder: %w", errOtherMount, err)
+	} else if string(folder) != v.folder {
+		return false, fmt.Errorf("%w, of the folder %q", errOtherMount, folder)
+	}
+	return true, nil
 }
 
 // unmount takes all of Shoal's mounts off a folder, and asks nothing of them. Whoever still uses one keeps it.
@@ -86,11 +113,19 @@ func unmount(dir string) error {
 }
 
 // targets orders the changes to the kubelet's folders. None of them waits for the cluster.
-type targets struct{ mu sync.Mutex }
+type targets struct {
+	mu sync.Mutex
+	// notes is a folder with a file for each bound target, which has the folder that was asked for. The table of mounts follows renames.
+	notes string
+}
+
+func (t *targets) note(target string) string {
+	return filepath.Join(t.notes, fmt.Sprintf("%x", sha256.Sum256([]byte(target))))
+}
 
 // attach puts a bind mount on a target, in place of any earlier one. It refuses once the call has been given up, since
 // the kubelet may then have unpublished the volume.
-func (t *targets) attach(ctx context.Context, bind *os.File, target string) error {
+func (t *targets) attach(ctx context.Context, bind *os.File, folder, target string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := ctx.Err(); err != nil {
@@ -98,6 +133,8 @@ func (t *targets) attach(ctx context.Context, bind *os.File, target string) erro
 	} else if err := unmount(target); err != nil {
 		return err
 	} else if err := os.Mkdir(target, 0o500); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	} else if err := os.WriteFile(t.note(target), []byte(folder), 0o600); err != nil {
 		return err
 	} else if err := unix.MoveMount(int(bind.Fd()), "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 		return &os.PathError{Op: "bind onto", Path: target, Err: err}
@@ -113,6 +150,8 @@ func (t *targets) remove(target string) error {
 		return err
 	} else if err := unix.Rmdir(target); err != nil && !errors.Is(err, unix.ENOENT) {
 		return &os.PathError{Op: "remove", Path: target, Err: err}
+	} else if err := os.Remove(t.note(target)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package csidriver_test
 
 import (
 	"fmt"
+	"net"
 	"os"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -50,4 +52,53 @@ func TestOnlyTheHostChangesASharedMountAndOnlyByName(t *testing.T) {
 		}
 	}
 	h.run("[ ! -e state/mounts/*/replaced ] && state/shoal remount")
+}
+
+func TestASecretIsRefusedWhileItsMountStillHasLeases(t *testing.T) {
+	f := startFarm(t)
+	h := f.startHost()
+	h.startDriver("")
+	secret, file := f.issue("leaked")
+	h.publish(h.request("running", "/", secret))
+	h.run("mkdir pods/running/shot && stat pods/running/ pods/running/shot/.")
+	f.shoal("credential", "revoke", file)
+	f.await("the root's owner refuses it", func() bool { _, ok := h.try("ls pods/running/absent$RANDOM 2>&1 | grep -q denied"); return ok })
+	for _, folder := range []string{"/", "/shot"} {
+		if err := h.tryPublish(h.request("bad", folder, secret)); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%s gave %v", folder, err)
+		}
+		h.unpublish("bad")
+	}
+}
+
+func TestTheSecretOfARemovedProjectIsRefused(t *testing.T) {
+	f := startFarm(t)
+	h := f.startHost()
+	h.startDriver("")
+	h.publish(h.request("top", "/", f.client))
+	h.run("mkdir pods/top/reef")
+	f.shoal("project", "create", "/reef")
+	mounted, _ := f.issue("mounted", "--project", "/reef")
+	unused, _ := f.issue("unused", "--project", "/reef")
+	h.publish(h.request("running", "/", mounted))
+	h.run("rmdir pods/top/reef")
+	for _, secret := range []string{mounted, unused} {
+		if err := h.tryPublish(h.request("bad", "/", secret)); err == nil || !strings.Contains(err.Error(), "has been removed") {
+			t.Errorf("it gave %v", err)
+		}
+		h.unpublish("bad")
+	}
+}
+
+func TestTwoCredentialsMountThoughTheyAskForOnePort(t *testing.T) {
+	f := startFarm(t)
+	h := f.startHost()
+	taken := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer taken.Close()
+	h.mountFlags = []string{"--metrics-listen", taken.Addr().String()}
+	h.startDriver("")
+	other, _ := f.issue("other")
+	h.publish(h.request("first", "/", f.client))
+	h.publish(h.request("second", "/", other))
+	h.expect("echo saved >pods/first/frame && cat pods/second/frame", "saved")
 }

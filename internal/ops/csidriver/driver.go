@@ -51,12 +51,16 @@ func Serve(ctx context.Context, o Options) error {
 		return err
 	}
 	defer mounts.close()
+	notes := filepath.Join(mounts.State, "targets")
+	if err := os.MkdirAll(notes, 0o700); err != nil {
+		return err
+	}
 	listener, err := listen(o.Socket)
 	if err != nil {
 		return err
 	}
 	server := grpc.NewServer(grpc.UnaryInterceptor(logFailures(o.Log)))
-	d := &driver{version: o.Version, host: host, mounts: mounts, log: o.Log}
+	d := &driver{version: o.Version, host: host, mounts: mounts, targets: targets{notes: notes}, log: o.Log}
 	csi.RegisterIdentityServer(server, d)
 	csi.RegisterNodeServer(server, d)
 	ctx, stop := context.WithCancel(ctx)
@@ -128,23 +132,26 @@ func (d *driver) NodeGetInfo(context.Context, *csi.NodeGetInfoRequest) (*csi.Nod
 	return &csi.NodeGetInfoResponse{NodeId: d.host}, nil
 }
 
-// NodePublishVolume leaves a target that works as it is, whatever the secret now holds. A kubelet that has restarted
+// NodePublishVolume leaves a target that works and has the folder as it is, whatever the secret now holds. A kubelet that has restarted
 // publishes the volumes of its running pods again.
 func (d *driver) NodePublishVolume(ctx context.Context, request *csi.NodePublishVolumeRequest) (*csi.NodePublishVolumeResponse, error) {
 	v, err := parseVolume(request)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if bound, err := isBound(v.target, v.limits); bound || err != nil {
+	if bound, err := d.targets.isBound(v); bound || err != nil {
 		return &csi.NodePublishVolumeResponse{}, withCode(err)
 	}
 	err = d.mounts.use(ctx, v.credential, func(tree string) error {
+		if err := confirm(tree); err != nil {
+			return err
+		}
 		folder, err := detachedBind(tree, v.folder, v.limits)
 		if err != nil {
 			return err
 		}
 		defer folder.Close()
-		return d.targets.attach(ctx, folder, v.target)
+		return d.targets.attach(ctx, folder, v.folder, v.target)
 	})
 	if err != nil {
 		return nil, withCode(err)

@@ -219,3 +219,25 @@ func TestPodsEndWhileTheClusterIsAwayAndLeaveNoMount(t *testing.T) {
 	h.publish(h.request("next", "/shot", f.client)) // It has waited for the turn of the late one.
 	h.expect("ls pods", "next")
 }
+
+func TestATargetKeepsTheFolderThatItWasAskedFor(t *testing.T) {
+	f := startFarm(t)
+	h := f.startHost()
+	h.startDriver("")
+	h.publish(h.request("top", "/", f.client))
+	h.run("mkdir pods/top/shot pods/top/other && touch pods/top/other/frame")
+	h.publish(h.request("job", "/shot", f.client))
+	h.run("mv pods/top/shot pods/top/final")
+	h.killDriver()
+	h.startDriver("")
+	h.publish(h.request("job", "/shot", f.client))
+	if err := h.tryPublish(h.request("job", "/other", f.client)); status.Code(err) != codes.AlreadyExists {
+		t.Errorf("another folder gave %v", err)
+	}
+	h.unpublish("job")
+	h.publish(h.request("job", "/other", f.client))
+	h.expect("ls pods/job", "frame")
+	h.unpublish("job")
+	h.unpublish("top")
+	h.expect("ls state/targets", "")
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -135,6 +136,8 @@ type host struct {
 	dir    string
 	pid    int // It is that of the host's process 1.
 	driver *os.Process
+	// mountFlags go to the mounts of the next driver.
+	mountFlags []string
 }
 
 func (f *farm) startHost() *host {
@@ -181,7 +184,7 @@ func (h *host) startDriver(release string, flags ...string) {
 	defer os.Remove(image)
 	args := []string{"unshare", "--mount", image, "csi", "--enter-host", "--endpoint", "unix://" + h.path("csi.sock"), "--state", h.path("state"),
 		"--addr", strings.Join(h.farm.cluster.Addrs(), ",")}
-	command := h.command(append(append(args, flags...), "--", "--log-file", h.path("mount.log"), "--cache-memory", "32MiB")...)
+	command := h.command(slices.Concat(args, flags, []string{"--", "--log-file", h.path("mount.log"), "--cache-memory", "32MiB"}, h.mountFlags)...)
 	log := must(os.OpenFile(h.path("driver.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	command.Stderr = log
