@@ -1,6 +1,6 @@
 # U7: a walk through a folder's old name, during its rename, detaches the mounts below it
 
-Found by the design review, a model. **Partly fixed, on Linux 7.3: the kernel leaves no answer that is right for every call.**
+Found by the design review, a model. **Partly fixed, on some builds of Linux 7.3: the kernel leaves no answer that is right for every call.**
 
 ## How it shows
 Two jobs keep calling `stat` on a folder that has a tmpfs below it, and the folder is renamed. After another mount's rename the tmpfs was gone in 14 of 15 rounds, and after the mount's own in 1.
@@ -35,6 +35,9 @@ That kernel keeps the mounts if the entry moves before the answer. So a look-up 
 In the race above, 15 mounts of 15 were lost without the wait, and none of 60 with it. We have not read that kernel's source, so why it keeps them is only observed.
 
 A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does. An unseen caller waits, and loses those 3 s if it has such a lock. Nor does it unless the mount's own namespace has something mounted on the tree. The mount's own renames have not changed.
+
+**We were wrong to take that for a trait of the version.** A later machine's kernel, which also calls itself 7.3.0, lost the mounts in every run, with 0.5.0 too. A bare FUSE server there lost them although the entry had moved first.
+So the tests now ask every kernel for the part that is ours, which is that the walk waits for the move. They also want the mounts to stay wherever the kernel is seen to keep them in that order.
 
 **Cost.** A look-up of such a name reads the table of mounts, and on a tree with mounts it waits for the move. That was not timed.
 

@@ -26,12 +26,11 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 }
 
 // The walk gets its answer either before the kernel has moved the folder's entry, or after. The first order detaches the
-// mounts on every kernel, since d_invalidate does so for any name that is found to be gone. Linux 7.3 survives the second.
+// mounts on every kernel, since d_invalidate does so for any name that is found to be gone. Some builds of Linux 7.3 survive the second.
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	knownbug.Open(t, "U7", "scratch: no such file or directory")
 	needRoot(t)
 	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates, mount.RuleLastSoon)
-	walk := func(f folder, name string) error { return unix.Stat(f.path(name), new(unix.Stat_t)) }
 	t.Run("before the move", func(t *testing.T) {
 		a, b := inNewFolder(t, renamer, walker)
 		a.mkdirs("old/tmp")
@@ -43,12 +42,7 @@ func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	})
 	t.Run("after the move", func(t *testing.T) {
 		a, b := inNewFolder(t, renamer, walker)
-		a.mkdirs("old/tmp")
-		b.mountBelow("old/tmp")
-		finishWalk := b.heldUp(mount.AtLookup, "old", func() error { return walk(b, "old") })
-		must(t, a.rename("old", "new"))
-		must(t, walk(b, "new"))
-		wantError(t, finishWalk(), unix.ENOENT)
+		must(t, walkAfterTheMove(t, a, b))
 		b.wantContent("new/tmp/scratch", "local")
 	})
 }

@@ -17,8 +17,8 @@ import (
 var RuleMoveFirst = rule.Declare("a walk through a directory's old name is answered once the kernel has moved it")
 
 // holdForMove delays the news that a name no longer stands for the directory which the kernel has there. The kernel would detach the
-// mounts below that (d_invalidate in fs/dcache.c), which Linux 7.3 does not if the entry has moved meanwhile. A caller that is
-// seen in a call which may hold a lock that the move needs is not delayed. An unseen one that does waits in vain.
+// mounts below that (d_invalidate in fs/dcache.c), which some builds of Linux 7.3 do not if the entry has moved meanwhile. A caller that
+// is seen in a call which may hold a lock that the move needs is not delayed. An unseen one that does waits in vain.
 func (ns *names) holdForMove(r *request, at place, found ident.Ino) {
 	ns.mu.RLock()
 	n := ns.placed[at.slot()]
