@@ -86,7 +86,7 @@ func TestTheLastOfSeveralWritersFinishesAFile(t *testing.T) {
 		check(second.Truncate("/show/frame", 2))
 		events.expect("write /show/frame")
 		for _, restart := range []bool{false, true, false} { // The first writer is idle all the while.
-			if time.Sleep(10 * time.Minute); restart {
+			if time.Sleep(90 * time.Second); restart {
 				f.Kill(simcluster.AllNodes)
 				f.Start(simcluster.AllNodes)
 			}
