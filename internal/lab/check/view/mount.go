@@ -1,9 +1,11 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -103,6 +105,7 @@ func (mount) TryLock(file File) (unlock func() error, err error) {
 	return func() error { return set(unix.F_UNLCK) }, set(unix.F_WRLCK)
 }
 
+// List makes one call, since two need not show one instant.
 func (m mount) List(name string) ([]string, error) {
 	dir, err := m.root.open(name, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
@@ -110,9 +113,22 @@ func (m mount) List(name string) ([]string, error) {
 	}
 	defer dir.Close()
 	entries := make([]byte, 32<<10)
-	n, err := transferred(func() (int, error) { return unix.ReadDirent(int(dir), entries) })
+	n, err := transferred(func() (int, error) { return readDirentWhole(dir, entries) })
 	_, _, names := unix.ParseDirent(entries[:n], -1, nil)
 	return names, err
+}
+
+// readDirentWhole blocks signals, since a pending one makes the kernel end a listing early, with no error.
+func readDirentWhole(dir descriptor, entries []byte) (int, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var all, before unix.Sigset_t
+	all.Val[0] = ^all.Val[0]
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &all, &before); err != nil {
+		return 0, err
+	}
+	n, err := unix.ReadDirent(int(dir), entries)
+	return n, cmp.Or(err, unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil))
 }
 
 func (m mount) Close() error { return m.root.Close() }
