@@ -73,6 +73,14 @@ func NeedFUSE(t testing.TB) {
 // NeedLinux skips the test on a kernel before a release.
 func NeedLinux(t testing.TB, major, minor int) {
 	t.Helper()
+	if IsLinuxBefore(t, major, minor) {
+		t.Skipf("it needs Linux %d.%d", major, minor)
+	}
+}
+
+// IsLinuxBefore reports whether the kernel is older than a release.
+func IsLinuxBefore(t testing.TB, major, minor int) bool {
+	t.Helper()
 	var (
 		system unix.Utsname
 		have   [2]int
@@ -83,9 +91,7 @@ func NeedLinux(t testing.TB, major, minor int) {
 	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &have[0], &have[1]); err != nil {
 		t.Fatal(err)
 	}
-	if slices.Compare(have[:], []int{major, minor}) < 0 {
-		t.Skipf("it needs Linux %d.%d", major, minor)
-	}
+	return slices.Compare(have[:], []int{major, minor}) < 0
 }
 
 // Costly skips a test that needs minutes, or a machine to itself, unless it is asked for.
