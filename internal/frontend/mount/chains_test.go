@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -61,12 +62,17 @@ func TestALongWriteEndsWhereItsBufferDoes(t *testing.T) {
 	a.wantContent("frame", text[:readable])
 }
 
-// wantCountLanded disturbs a write of 8 MiB between its first two requests.
+// wantCountLanded disturbs a write of 8 MiB between its first two requests. The writing thread opens the file, since nothing is
+// written ahead for any other.
 func wantCountLanded(a, b folder, buffer []byte, disturb func()) {
-	f, written := b.open("frame", os.O_WRONLY|os.O_CREATE), 0
-	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() (err error) {
-		written, err = unix.Write(int(f.Fd()), buffer)
-		return err
+	written := 0
+	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() error {
+		fd, err := unix.Open(b.path("frame"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+		if err != nil {
+			return err
+		}
+		written, err = unix.Write(fd, buffer)
+		return errors.Join(err, unix.Close(fd))
 	})
 	disturb()
 	must(a.t, finish())

@@ -13,8 +13,12 @@ const AttrTimeout = attrTimeout
 // StopWatches keeps the mounts that are served from now on from leasing open files in the background.
 func StopWatches() { betweenWatches = time.Hour }
 
-// StopCooling has the mounts that are served from now on remember for good that a folder got no lease.
-func StopCooling() { leastUnleased, mostUnleased = time.Hour, time.Hour }
+// StopCooling has the mounts that are served from now on remember for hours that a folder got no lease. It stretches their own
+// times, so a mount that would forget at once still does.
+func StopCooling() {
+	const stretch = 36_000
+	leastUnleased, mostUnleased = stretch*leastUnleased, stretch*mostUnleased
+}
 
 // AwaitCallers has them begin a GETATTR only once its caller is asleep, since the call of a starved thread cannot be seen.
 func AwaitCallers() {
