@@ -184,7 +184,6 @@ func (f *FS) WriteFile(name string, data []byte, perm fs.FileMode) error {
 		}
 		defer file.inner.CloseBeforeExit()
 		if _, err = file.WriteAt(data, 0); err != nil {
-			file.inner.Abandoned.Store(true)
 			return err
 		}
 		return file.fail("close", file.noteClosed(f.ctx))

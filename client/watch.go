@@ -20,7 +20,8 @@ const (
 	Create = Op(watch.Create)
 	// Write reports that a regular file's bytes or size have changed.
 	Write = Op(watch.Write)
-	// Close reports that a regular file's last writer has finished. It also follows the Create of a file that arrives finished.
+	// Close reports that a regular file's writers have all closed it, even by being killed. It also follows the Create of a file
+	// that arrives closed.
 	Close = Op(watch.Close)
 	// Remove reports that a name is gone. A folder that leaves has one for everything in it first.
 	Remove = Op(watch.Remove)

@@ -31,7 +31,28 @@ The watcher has one long poll on each shard, which takes nothing. It then takes 
 
 Our first version went on reporting the known files of a folder that the user could no longer read. A test found that. Reporting them as removed would make a mirror delete them, so the model now stands still below such a folder, and is read again when it opens.
 
-A `close` is only as good as the writer's word. That can [end with its process](bugs/F52-a-close-that-nobody-tells-of.md). At first it covered [only one writer](bugs/F51-a-close-while-another-worker-writes.md), and a killed job gave it too.
+A `close` is only as good as the writer's word. That can [end with its process](bugs/F52-a-close-that-nobody-tells-of.md). At first it covered [only one writer](bugs/F51-a-close-while-another-worker-writes.md).
+
+## Why a killed job's frame gets `close`
+
+Commits 0b8cfda4 and f3110b63 withheld it. The mount looked at the fate of the process that had made the last write, as that closed the file. The word of the close then left a mark in the inode, which the next writer dropped.
+To go by the last process to close was wrong both ways: a parent that holds a killed job's output closes last, and a killed helper may only have inherited the descriptor. The kernel names a process by a lock owner, which it reuses at once, so a second close also had to be by the same thread.
+
+A tester, a model, then found seven failures on real mounts.
+
+| Case | What the watcher heard |
+| --- | --- |
+| 1. A process on the writer's mount has the file open for writing, never writes, and is killed last. | A whole frame got no `close`, in 5 runs of 5. |
+| 2. A job is killed, and another mount at once rewrites the file in place. | A whole frame got no `close`, in 4 of 5, since the mark came after the new writer. |
+| 3. A child that has only inherited the descriptor is killed, after a restart of the mount. | A whole frame got no `close`, in 2 of 2. |
+| 4. The writer is killed, and another process on its mount closes later. | Half a frame got `close`, in 5 of 5. |
+| 5. A second thread has closed a duplicate before the job is killed. | Half a frame got `close`. |
+| 6. The job is killed after a restart of the mount, and its parent closes last. | Half a frame got `close`, in 2 of 2. |
+| 7. A second worker empties the file and closes it. | An open frame got `close`. This one comes from the list of writers, and is still open as F51. |
+
+A reader added a shell script that is killed between two commands. A mount cannot know which process is the job, and a missing `close` stalls whoever waits for it. So we deleted the trick, with its fields in the request, the draft and the handle. A `close` now means what it does in inotify.
+Publishing and the salvage never read that mark, so [their rules](unclosed-files.md) for killed writers are as they were.
+`mount.TestAFileIsFinishedThoughAnIdleOpenerIsKilled`, `TestAKilledJobsFileIsFinishedLikeAnyOther` and `TestAFileIsFinishedThoughAHelperIsKilledAfterARestart` are the first three cases.
 
 ## Figures
 

@@ -31,7 +31,7 @@ func watchCommand() *cobra.Command {
   ready   comes once and first; whatever changes after it is reported
   create  a name has appeared; a folder that arrives has one for everything in it
   write   a file's bytes have changed
-  close   a file's writers have all finished, or it has arrived finished; a killed job finishes nothing
+  close   a file's writers have all closed it, even by being killed, or it has arrived closed
   remove  a name has gone; a rename is a remove and a create
 
 Events may be merged, but the final state is never missed, and no writer waits for a watcher. It fails past 50,000 folders or

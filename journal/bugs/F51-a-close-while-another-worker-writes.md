@@ -1,5 +1,7 @@
 # F51: a watcher hears of a close while another worker still writes
 
+**Open** for a second worker that rewrites an open file, in the two ways under "What is left".
+
 **Found by** a tester, a model, on real mounts.
 
 **How it showed.** A job has a frame open. A second mount writes a tile and closes the file, or calls `truncate(2)`. `shoal watch` says `close`. If the job then closes without another write, that has no event.
@@ -15,8 +17,7 @@ The hard part was a writer that dies, since a frame that is rendered again must 
 - A writer that empties the file drops all others at once, since nothing of theirs is left. One that lives and writes again is listed again.
 - The list has room for 32, and the one that has gone longest without a write makes room.
 
-**A killed job's half frame got `close` too.** The mount now looks at the fate of the process that made the last write, as that closes the file. The word of the close then leaves a mark in the list, which the next writer drops. A failed `WriteFile` does the same.
-To go by the last process to close was wrong both ways: a parent that holds a killed job's output closes last, and a killed helper may only have inherited the descriptor. The kernel names a process by a lock owner, which it reuses at once. The new test failed by that, so a second close must also be by the same thread. A job that catches its signal and exits counts as finished, as does any in a mount that cannot see its processes.
+A killed job's close counts like any other. [We tried to withhold it](../watching.md#why-a-killed-jobs-frame-gets-close), and took that out again.
 
 | Passed over | Why |
 | --- | --- |
@@ -24,6 +25,8 @@ To go by the last process to close was wrong both ways: a parent that holds a ki
 | Go by the client's session | A poll lasts 15 s, so silence shows only after 45. A client that needs no lease stops polling, and a living one may have lost its word. |
 | Judge the writers as the watcher asks | A dead machine's half frame would get `close` a minute later. |
 
-**What cannot be told apart.** A writer that starts within a minute of a machine's death or of a change of owner, and does not empty the file, looks like the second of two. Its frame gets `write` and no `close`.
+**What is left.** For a minute, a dead writer looks like an idle one. So a writer that empties the file drops a living one too, and its `close` comes early. And a writer that starts within a minute of a machine's death or of a change of owner, and does not empty the file, looks like the second of two. Its frame gets `write` and no `close`.
+To drop nobody at a truncation would cure the first, but every prompt retry of a dead machine's frame would then have the second. A whole fix has the owner judge a displaced writer again a minute later, through any failover. That was not built.
 
-**Tests.** `watch.TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen`, `TestTheLastOfSeveralWritersFinishesAFile`, `TestADeadWritersFrameIsFinishedOnlyByANewWriter` and `mount.TestAKilledJobFinishesNoFile` fail without the fix. `watch.TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter` guards the third rule.
+**Tests.** `watch.TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen`, `TestTheLastOfSeveralWritersFinishesAFile` and `TestADeadWritersFrameIsFinishedOnlyByANewWriter` fail without the fix. `watch.TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter` guards the third rule.
+`watch.TestAWriterThatEmptiesAFileWaitsForALivingOne` and `TestAFrameThatIsRewrittenJustAfterADeathIsFinished` are marked as expected to fail.

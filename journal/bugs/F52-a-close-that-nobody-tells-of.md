@@ -16,7 +16,7 @@
 
 **Figures.** Fifty real programs each wrote two files and exited at once. A watcher heard 50 of the 100 closes without the spare word, and all with it.
 `bench create-own` ran three times each way, alternately, with three nodes and all clients on three cores of a busy machine. Four Go clients made 2,730, 2,792 and 2,768 files a second without the spare word, and 2,581, 2,316 and 2,861 with it. The servers took 4.5 operations for a file in place of 3.4.
-One mount made 652, 578 and 853 without [the look at a closing writer's fate](F51-a-close-while-another-worker-writes.md), which reads one file in `/proc`, and 672, 644 and 716 with it.
+One mount made 652, 578 and 853 without [the look at a closing writer's fate](../watching.md#why-a-killed-jobs-frame-gets-close), which read one file in `/proc`, and 672, 644 and 716 with it. That look has since been removed.
 
 **What is left.** A writer that closes and is cut off looks like one that was cut off first. So a whole fix must have `close` wait for the owner's answer, which costs each file a round trip and a commit, and holds every close up in an outage. A client that ends waits 1 s for its last words. To wait for longer would hold up every unmount in an outage, and any bound leaves the gap. The owner could drop the name of a client that has gone, but it cannot tell a finished file from one that was cut off.
 

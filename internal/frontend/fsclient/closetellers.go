@@ -94,7 +94,7 @@ func (t *closings) takeUntold(shard ident.Shard) (batch fsop.FileVersions, more 
 
 // tellOfCloses leaves drafts, so that the owner is told again if a salvage loses what it has heard.
 func (c *Client) tellOfCloses(shard ident.Shard, closed fsop.FileVersions) {
-	req := &fsop.DraftsRequest{Shard: shard, Doubted: closed, Client: c.id, Finished: c.drafts.finishedAmong(closed), Abandoned: c.drafts.abandonedAmong(closed)}
+	req := &fsop.DraftsRequest{Shard: shard, Doubted: closed, Client: c.id, Finished: c.drafts.finishedAmong(closed)}
 	c.untilAdmitted(func() error {
 		reply, err := call(c.life, c, fsop.CheckDrafts, shard, req)
 		if err == nil {

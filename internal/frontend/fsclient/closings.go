@@ -19,9 +19,8 @@ type closings struct {
 }
 
 type writing struct {
-	users     int  // Files, and changes that are under way
-	promised  bool // the inode may name this client
-	abandoned bool // as in the File that has stopped last
+	users    int  // Files, and changes that are under way
+	promised bool // the inode may name this client
 }
 
 // WillClose says that f is a program's descriptor for writing, so that nobody can publish the file if a salvage loses the rest
@@ -44,10 +43,6 @@ func (f *File) WillClose(promised bool) {
 func (f *File) StopWriting() {
 	if f.giveUpMaking(); f.willClose {
 		f.willClose = false
-		t := &f.client.closings
-		t.mu.Lock()
-		t.writing[f.ino].abandoned = f.Abandoned.Load()
-		t.mu.Unlock()
 		f.client.endWriting(f.ino)
 	}
 }
@@ -55,11 +50,11 @@ func (f *File) StopWriting() {
 // CloseBeforeExit is Close for a program that may exit at once, and has no successor. It waits for no answer, but the word of
 // the close has left the process when it returns, if the owner is connected.
 func (f *File) CloseBeforeExit() {
-	c, wrote := f.client, f.willClose && !f.Abandoned.Load()
+	c, wrote := f.client, f.willClose
 	if f.Close(); !wrote || !level.Watching.Open(c.Level()) || !c.closings.owes(f.ino) {
 		return
 	}
-	if last, shard := c.wrote(f.ino), f.ino.Shard(); len(last) > 0 && len(c.drafts.abandonedAmong(last)) == 0 && !c.closings.isWriting(f.ino) {
+	if last, shard := c.wrote(f.ino), f.ino.Shard(); len(last) > 0 && !c.closings.isWriting(f.ino) {
 		fsop.CheckDrafts.Post(c.wire, c.router.Addr(shard), &fsop.DraftsRequest{Shard: shard, Doubted: last, Client: c.id, Spare: true}, time.Second)
 	}
 }
@@ -87,13 +82,9 @@ func (c *Client) endWriting(ino ident.Ino) {
 		delete(t.writing, ino)
 	}
 	tells := w.users == 0 && w.promised
-	abandoned := w.abandoned
-	if t.mu.Unlock(); !tells {
-		return
-	} else if abandoned {
-		c.drafts.abandon(ino)
+	if t.mu.Unlock(); tells {
+		c.tellOfClose(ino)
 	}
-	c.tellOfClose(ino)
 }
 
 func (t *closings) isWriting(ino ident.Ino) bool {

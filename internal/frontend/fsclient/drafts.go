@@ -21,8 +21,6 @@ type Draft struct {
 	// Finished is ^Version if the file's maker has closed it after that change. A record of 0.5.0 has stray bytes here, so a
 	// flag would not do.
 	Finished ident.Pos
-	// Abandoned is likewise ^Version if the file's writer has stopped after that change, before it was done.
-	Abandoned ident.Pos
 }
 
 // pos returns the position that the bucket must have before the draft can be forgotten.
@@ -135,29 +133,11 @@ func (d *drafts) finish(files fsop.FileVersions) {
 
 // finishedAmong returns those of some files that their maker has closed since its last change.
 func (d *drafts) finishedAmong(files fsop.FileVersions) fsop.FileVersions {
-	return d.among(files, func(file *draft) ident.Pos { return file.Finished })
-}
-
-func (d *drafts) abandon(ino ident.Ino) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if file := d.byShard[ino.Shard()][ino]; file != nil {
-		file.Abandoned = ^file.Version
-		file.save()
-	}
-}
-
-func (d *drafts) abandonedAmong(files fsop.FileVersions) fsop.FileVersions {
-	return d.among(files, func(file *draft) ident.Pos { return file.Abandoned })
-}
-
-// among returns the files whose drafts have a note for just that version.
-func (d *drafts) among(files fsop.FileVersions, note func(*draft) ident.Pos) fsop.FileVersions {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(files), func(asked fsop.FileVersion) bool {
 		file := d.byShard[asked.Ino.Shard()][asked.Ino]
-		return file == nil || note(file) != ^asked.Version
+		return file == nil || file.Finished != ^asked.Version
 	})
 }
 
@@ -242,7 +222,7 @@ func (c *Client) checkDrafts() {
 					if req.Doubted = c.drafts.settle(req, reply); len(req.Doubted) == 0 {
 						return nil
 					}
-					req.Finished, req.Abandoned = c.drafts.finishedAmong(req.Doubted), c.drafts.abandonedAmong(req.Doubted)
+					req.Finished = c.drafts.finishedAmong(req.Doubted)
 				}
 			})
 		})

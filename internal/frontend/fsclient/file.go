@@ -34,8 +34,6 @@ type File struct {
 	stream   stream
 	scatter  scatter
 	run      writeRun
-	// Abandoned is set by a user whose writer has stopped before it was done. The close then finishes nothing.
-	Abandoned atomic.Bool
 	// willClose is set by WillClose, before the file is in use.
 	willClose bool
 	changing  changing

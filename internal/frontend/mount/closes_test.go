@@ -9,7 +9,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/client"
 )
 
-// wantFinished demands that a new watcher of a folder hears of the close of just these files. Their mount has ended.
+// wantFinished demands that a new watcher of a folder hears of the close of just these files.
 func wantFinished(t *testing.T, in folder, names ...string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -133,34 +132,58 @@ func TestTheStopOfABusyMountTellsOfEachClose(t *testing.T) {
 	wantFinished(t, a, "frame")
 }
 
-func TestAKilledJobFinishesNoFile(t *testing.T) {
-	needRoot(t)
+// holdInChild starts a process that inherits a file, and does nothing with it until it is killed.
+func holdInChild(t *testing.T, file *os.File) (kill func()) {
+	child := exec.CommandContext(t.Context(), "sleep", "600")
+	child.Stdout = file
+	must(t, child.Start())
+	return func() {
+		must(t, child.Process.Kill())
+		if child.Wait() == nil {
+			t.Fatal("the child has ended by itself")
+		}
+	}
+}
+
+func TestAFileIsFinishedThoughAnIdleOpenerIsKilled(t *testing.T) {
 	a, b := twoMounts(t)
-	// Each shell inherits a descriptor, as a job does its output.
-	run := func(script string, file *os.File) {
-		shell := exec.Command("sh", "-c", script)
-		shell.Stdout = file
-		if _, exited := errors.AsType[*exec.ExitError](shell.Run()); exited != strings.Contains(script, "kill") {
-			t.Fatalf("%q has ended with %v", script, shell.ProcessState)
-		}
+	idle := b.open("frame", os.O_RDWR|os.O_CREATE)
+	kill := holdInChild(t, idle)
+	must(t, idle.Close())
+	b.write("frame", "pixels")
+	kill()
+	wantFinished(t, a, "frame")
+}
+
+func TestAFileIsFinishedThoughAHelperIsKilledAfterARestart(t *testing.T) {
+	a, b := withKeeper(t)
+	for name, replace := range map[string]func(){"crashed": b.crash, "restarted": b.restart} {
+		frame := b.open(name, os.O_WRONLY|os.O_CREATE)
+		writeAt(t, frame, 0, "pixels")
+		kill := holdInChild(t, frame)
+		replace()
+		must(t, frame.Close())
+		kill()
 	}
-	for name, scripts := range map[string][]string{
-		"half":      {"echo half; kill -9 $$"},
-		"retried":   {"echo half; kill -9 $$"},
-		"whole":     {"echo whole"},
-		"inherited": append([]string{"echo whole"}, slices.Repeat([]string{"kill -9 $$"}, 20)...),
-		"followed":  append([]string{"echo half; kill -9 $$"}, slices.Repeat([]string{"true"}, 20)...),
-	} {
-		file := b.open(name, os.O_WRONLY|os.O_CREATE)
-		for _, script := range scripts {
-			run(script, file)
+	wantFinished(t, a, "crashed", "restarted")
+}
+
+func TestAKilledJobsFileIsFinishedLikeAnyOther(t *testing.T) {
+	a, b := twoMounts(t)
+	killJob := func(name string) *os.File {
+		frame := b.open(name, os.O_WRONLY|os.O_CREATE)
+		job := exec.Command("sh", "-c", "echo half; kill -9 $$")
+		if job.Stdout = frame; job.Run() == nil {
+			t.Fatal("the job has not been killed")
 		}
-		must(t, file.Close())
+		return frame
 	}
-	must(t, unix.Unmount(b.dir, unix.MNT_DETACH))
-	must(t, b.process.Wait())
-	retry := a.open("retried", os.O_WRONLY)
-	writeAt(t, retry, 0, "whole")
-	must(t, retry.Close())
-	wantFinished(t, a, "whole", "inherited", "retried")
+	must(t, killJob("half").Close())
+	// The killed job's mount tells of its close only after the next job has begun to write.
+	first, second := killJob("rerun"), a.open("rerun", os.O_WRONLY)
+	writeAt(t, second, 0, "whole")
+	must(t, second.Sync())
+	must(t, first.Close())
+	must(t, second.Close())
+	wantFinished(t, a, "rerun", "half")
 }

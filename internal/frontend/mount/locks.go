@@ -86,7 +86,7 @@ func (fs *fileSystem) flush(r *request, n *node) error {
 	in, _ := fusedev.Parse[fuse.FlushIn](r)
 	h := fs.handle(in.Fh)
 	if h.writes() {
-		h.noteCloser(r, in.LockOwner)
+		h.killed.Store(h.IsMaker() && isInterrupted(r))
 		r.SeeWritesOut(in.Fh, in.LockOwner)
 	}
 	var err error

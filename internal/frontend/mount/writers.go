@@ -3,56 +3,27 @@ package mount
 import (
 	"slices"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// These stand for handle.flushed and File.Abandoned among the flags of a handleRecord. No open has those flags.
-const (
-	wasFlushed   = 1 << 29
-	wasAbandoned = 1 << 28
-)
+// wasFlushed stands for handle.flushed among the flags of a handleRecord. No open has that flag.
+const wasFlushed = 1 << 29
 
 // releasesWithin bounds a stop's wait for the releases that follow closes. None follows the close of a duplicate.
 const releasesWithin = time.Second
 
-func (h *handle) saveFlag(flag uint32, set bool) {
-	h.record.Update(func(r *handleRecord) {
-		if r.Flags &^= flag; set {
-			r.Flags |= flag
-		}
-	})
-}
-
 func (h *handle) noteFlushed(whole bool) {
 	h.flushed.Store(whole)
-	h.saveFlag(wasFlushed, whole)
+	h.record.Update(func(r *handleRecord) {
+		if r.Flags &^= wasFlushed; whole {
+			r.Flags |= wasFlushed
+		}
+	})
 }
 
 // writesOn comes before a write, since the close before that was only of a duplicate.
 func (h *handle) writesOn() {
 	if h != nil && h.flushed.Load() {
 		h.noteFlushed(false)
-	}
-}
-
-// noteWriter is writesOn for a write that may name its process.
-func (h *handle) noteWriter(in *fuse.WriteIn) {
-	if h.writesOn(); h != nil && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
-		h.writer.Store(in.LockOwner)
-		h.writerClosed.Store(0)
-	}
-}
-
-// noteCloser goes by the fate of the process that has last written, if that is known. Another may merely have inherited the descriptor.
-func (h *handle) noteCloser(r *request, owner uint64) {
-	h.killed.Store(h.IsMaker() && isInterrupted(r))
-	// The kernel soon gives the owner of a process that has exited to another, so a second close must be by the same thread.
-	if writer := h.writer.Load(); writer != 0 && (writer != owner || !h.writerClosed.CompareAndSwap(0, r.Pid) && h.writerClosed.Load() != r.Pid) {
-		return
-	}
-	if killed := h.killed.Load() || !h.IsMaker() && r.Thread().DiesOfASignal(); h.Abandoned.Swap(killed) != killed {
-		h.saveFlag(wasAbandoned, killed)
 	}
 }
 

@@ -102,8 +102,8 @@ func (z *DraftsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -131,11 +131,6 @@ func (z *DraftsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Finished.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Finished")
-		return
-	}
-	o, err = z.Abandoned.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Abandoned")
 		return
 	}
 	o = msgp.AppendBool(o, z.Spare)
@@ -202,14 +197,6 @@ func (z *DraftsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Abandoned.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Abandoned")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.Spare, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Spare")
@@ -238,6 +225,6 @@ func (z *DraftsRequest) Msgsize() (s int) {
 	} else {
 		s += z.File.Msgsize()
 	}
-	s += z.Finished.Msgsize() + z.Abandoned.Msgsize() + msgp.BoolSize
+	s += z.Finished.Msgsize() + msgp.BoolSize
 	return
 }

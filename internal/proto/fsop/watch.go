@@ -58,7 +58,7 @@ type Watched struct {
 	// Written is another number after each change to a file's bytes.
 	Written ident.Pos
 	Size    uint64
-	// Unfinished is set until a file's last writer has closed it, and while a salvage has left it short.
+	// Unfinished is set until all of a file's writers have closed it, and while a salvage has left it short.
 	Unfinished bool
 	Folder     *Attr // nil for any other type
 }

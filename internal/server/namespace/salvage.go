@@ -199,8 +199,8 @@ func (v View) fallsShort(node *inode, version ident.Pos) (short bool, _ error) {
 var RuleLateClose = rule.Declare("a close counts only for the writes before it")
 
 // MarkShort takes in a client's last writes to some files, so that nobody can publish those that a salvage has left short.
-// The others no longer wait for that client's close, unless it has written to them since. It has left the abandoned ones unfinished.
-func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions, abandoned ...fsop.FileVersion) error {
+// The others no longer wait for that client's close, unless it has written to them since.
+func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions) error {
 	for _, file := range wrote {
 		node, found, err := get[inode](t.Map, inodeKey(file.Ino))
 		if !found && err == nil { // An intent may be about to make it.
@@ -213,7 +213,7 @@ func (t *Txn) MarkShort(by ident.Client, wrote fsop.FileVersions, abandoned ...f
 		if err != nil {
 			return err
 		}
-		closed := t.dropWriter(&node, by, file, slices.Contains(abandoned, file))
+		closed := t.dropWriter(&node, by, file)
 		if short || closed {
 			node.Short, t.Summary.LastChange = node.Short || short, t.pos
 			t.putRow(inodeKey(node.Ino), &node)

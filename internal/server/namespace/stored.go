@@ -99,7 +99,7 @@ type inode struct {
 	unraised ident.Pos `msg:"-"`
 }
 
-// writer is a client and its last change to a file's bytes. The zero writer stands for any that have been killed at their work.
+// writer is a client and its last change to a file's bytes.
 type writer struct {
 	Client ident.Client
 	Wrote  ident.Pos

@@ -9,7 +9,7 @@ import (
 )
 
 // A file is finished once all who have written it have closed it. Its Closer is the last of those, and its Writers are the others.
-// One that has died never closes, so it keeps the file unfinished until a new writer comes, who takes the file over.
+// One whose machine has died never closes, so it keeps the file unfinished until a new writer comes, who takes the file over.
 
 // mostWriters bounds inode.Writers. The one that has gone longest without a write makes room.
 const mostWriters = 32
@@ -41,19 +41,18 @@ func (t *Txn) passTo(node *inode) {
 	if node.Closer != 0 {
 		t.addWriter(node, writer{node.Closer, node.DataVersion})
 	}
-	isCloser := func(w writer) bool { return t.closer != 0 && w.Client == t.closer }
+	isCloser := func(w writer) bool { return w.Client == t.closer }
 	if node.Closer = t.closer; slices.ContainsFunc(node.Writers, isCloser) {
 		node.Writers = node.withoutWriters(isCloser)
 		return
 	}
 	node.Writers = node.withoutWriters(func(w writer) bool {
-		return w.Client == 0 || t.hasLeft != nil && t.hasLeft(w.Client, node.Ino, w.Wrote)
+		return t.hasLeft != nil && t.hasLeft(w.Client, node.Ino, w.Wrote)
 	})
 }
 
-// dropWriter takes in a client's close of a file, and reports whether that has changed the inode. A writer that has not finished
-// leaves a mark in its place.
-func (t *Txn) dropWriter(node *inode, by ident.Client, last fsop.FileVersion, abandoned bool) bool {
+// dropWriter takes in a client's close of a file, and reports whether that has changed the inode.
+func (t *Txn) dropWriter(node *inode, by ident.Client, last fsop.FileVersion) bool {
 	covers := func(w writer) bool {
 		reopened := last.Version != 0 && w.Wrote > max(last.Version, t.SalvagedAt) && RuleLateClose.Kept()
 		return by != 0 && w.Client == by && !reopened
@@ -65,9 +64,6 @@ func (t *Txn) dropWriter(node *inode, by ident.Client, last fsop.FileVersion, ab
 		node.Writers = node.withoutWriters(covers)
 	default:
 		return false
-	}
-	if abandoned && !slices.Contains(node.Writers, writer{}) {
-		t.addWriter(node, writer{})
 	}
 	return true
 }

@@ -31,7 +31,7 @@ func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*f
 func (p publisher) takeCloses(ctx context.Context, req *fsop.DraftsRequest) error {
 	// A rename usually follows a close at once, and builds on its record.
 	return p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) error {
-		if err := t.MarkShort(req.Client, req.Doubted, req.Abandoned...); err != nil {
+		if err := t.MarkShort(req.Client, req.Doubted); err != nil {
 			return err
 		}
 		return t.CloseAgain(req.Client, req.Finished)

@@ -124,6 +124,27 @@ func TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter(t *testing.T) {
 	})
 }
 
+func TestAWriterThatEmptiesAFileWaitsForALivingOne(t *testing.T) {
+	knownbug.Open(t, "F51", "a file that is still being written has")
+	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
+		check(f.dial("second").WriteFile("/show/frame", []byte("pixels"), 0o644))
+		if got := events.within(time.Second); slices.Contains(got, "close /show/frame") {
+			t.Errorf("a file that is still being written has %q", got)
+		}
+	})
+}
+
+func TestAFrameThatIsRewrittenJustAfterADeathIsFinished(t *testing.T) {
+	knownbug.Open(t, "F51", "a finished file has only")
+	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
+		f.Cut("worker")
+		check(writeTile(f.dial("second")).Close())
+		if got := events.within(3 * time.Minute); !slices.Contains(got, "close /show/frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
+
 func TestACloseIsToldThoughItsProgramExitsAtOnce(t *testing.T) {
 	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
 		check(frame.Close())
