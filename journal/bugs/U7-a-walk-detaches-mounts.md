@@ -41,6 +41,9 @@ So the tests now ask every kernel for the part that is ours, which is that the w
 
 **Cost.** A look-up of such a name reads the table of mounts, and on a tree with mounts it waits for the move. That was not timed.
 
+**It became more frequent in 0.6.0 for a mount's own rename.** Side by side on that kernel, a tester, a model, lost the mount in 13, 11 and 12 rounds of 15, against 5, 2 and 8 with 0.5.0. That build still polled, and the cause was not traced.
+After another mount's rename both releases lost 14 or 15. In most rounds that lost it, `getcwd` below the folder was also wrong 2 s later.
+
 ## The way round
 Mount scratch space outside the tree, or below folders that are not renamed while jobs run. Bind mounts *of* a folder are not affected.
 
