@@ -26,7 +26,7 @@ const (
 // These name the releases of the levels. A package's build replaces Release with its own version.
 const (
 	PreviousRelease = "0.5.0"
-	Release         = "0.6.0-dev"
+	Release         = "0.6.0"
 )
 
 // OfRelease returns the level of the release that a program calls itself. Any name but an earlier release's counts as this one's.
