@@ -112,7 +112,9 @@ func (t *Txn) giveBirth(step Step) fsop.Attr {
 		t.queueOrphan(ino, t.pos)
 	}
 	t.touchData(&node)
-	node.Closer = step.Closer
+	if node.Closer = step.Closer; node.Closer != 0 {
+		node.DataVersion = ino.Born() // The closer goes by the version in the vote, and an intent is finished in a later record.
+	}
 	t.putInode(&node)
 	t.outdate(fsop.AccessKey(ino))
 	return node.Attr

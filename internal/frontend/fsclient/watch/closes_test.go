@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
@@ -141,6 +142,24 @@ func TestAFrameThatIsRewrittenJustAfterADeathIsFinished(t *testing.T) {
 		check(writeTile(f.dial("second")).Close())
 		if got := events.within(3 * time.Minute); !slices.Contains(got, "close /show/frame") {
 			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
+
+func TestAnEmptyFileIsFinishedOnAnyShard(t *testing.T) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		var markers []string
+		workers := []*client.FS{f.worker, f.dial("second")}
+		for i := range 40 { // A folder's shard passes a burst from several workers on to other shards.
+			check(workers[i%2].WriteFile(fmt.Sprint("/show/frame", i), make([]byte, 2<<20), 0o644))
+			markers = append(markers, fmt.Sprint("/show/done", i))
+			check(must(workers[i%2].Create(markers[i])).Close())
+		}
+		got := events.within(time.Minute)
+		if open := slices.DeleteFunc(markers, func(at string) bool { return slices.Contains(got, "close "+at) }); len(open) > 0 {
+			t.Errorf("no close has come for %q", open)
 		}
 	})
 }
