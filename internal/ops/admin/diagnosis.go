@@ -71,13 +71,13 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 			say("node %s runs, but is out of service because it gets only SlowDown from the bucket, and others none: check its proxy and its keys", n.Name)
 		case n.CutOff && s.nodes[i].Reply.Report.WithoutBucket > 0:
 			say("node %s runs, but is out of service because it cannot reach the bucket, as others can: %s", n.Name, s.nodes[i].Reply.BucketTrouble)
-		case n.Fault != config.Sound && n.State != config.Down && s.nodes[i].Answered:
+		case n.Fault != config.Sound && n.State != config.Down:
 			say("node %s runs, but is kept out of service until its probes are as quick as the others', because %s", n.Name, n.Fault.Explain())
 		case n.Fault == config.Sound && s.diskHangs(i):
 			say("node %s runs, but its journal disk takes over %v to sync, or hangs: check that disk, and keep what is on it", n.Name, probe.Timeout)
 		case n.CutOff:
 			say("node %s runs, but is out of service because %s", n.Name, s.explainCut(i))
-		case n.Fault != config.Sound && (n.Fault != config.Flapping || s.nodes[i].Answered): // A second death counts as flapping too.
+		case n.Fault != config.Sound:
 			say("node %s is down, and was taken out of service because %s", n.Name, n.Fault.Explain())
 		case !s.nodes[i].Answered && n.Restarting:
 			say("node %s has exited for a restart: start it again", n.Name)

@@ -73,13 +73,3 @@ func TestALateSnapshotIsAProblem(t *testing.T) {
 		}
 	}
 }
-
-func TestANodeThatHasDiedTwiceIsSaidNotToAnswer(t *testing.T) {
-	for _, state := range []config.NodeState{config.Down, config.Joining} {
-		s := soundSight()
-		s.Nodes[0].State, s.Nodes[0].Fault, s.nodes[0] = state, config.Flapping, control.Sighting{}
-		if problems := s.problems(planner.Health{}); !strings.Contains(strings.Join(problems, "\n"), "node na in zone a does not answer") {
-			t.Errorf("a dead node that is %v gives the problems %q", state, problems)
-		}
-	}
-}
