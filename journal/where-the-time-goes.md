@@ -132,7 +132,7 @@ The crash was planned for the fifth shrink, but came 14 s after that drain had e
 
 **We take the stale reads for drifting clocks.** For each pair of machines, we took the latest that one had asked for an old version after the other knew of a new one. That is a lower bound on the difference of their clocks.
 A stale read would tend to make such bounds add up to more than zero around some cycle of machines. In each stretch of 200 s no cycle did, and the nearest was 14 ms short. So one offset for each machine explains every answer.
-The largest bound also grew steadily, from 67 ms at the start to 139 at the end, and no machine saw a stale read by its own clock. That is strong evidence but no proof, since the recorders do not measure their clocks' offsets. They should.
+The largest bound also grew steadily, from 67 ms at the start to 139 at the end, and no machine saw a stale read by its own clock. That is strong evidence but no proof, and [the next run](#the-fourth-table-the-release-with-clocks-held-together) measured the drift.
 
 ### What stands in the way now
 
@@ -144,3 +144,41 @@ The largest bound also grew steadily, from 67 ms at the start to 139 at the end,
 
 **The questions.** Are there stale reads once the machines' clocks are held together, and do those clocks really drift as much as the third table supposed? On one machine all processes share a clock, so it cannot say.
 And what does the release's code gain on 8371325a in the main job at full size, with several resizes of each on the same machines? The layout is the same 99 machines.
+
+Chrony held every clock to one machine's. Release 0.5.0 ran first and then 91e0b8ee, each once for 25 minutes, through three resizes, at 6 tasks a second. The later commits of the release change only closes and a message of `status`.
+
+**The clocks do drift, and without that nothing is stale.** Their rates were up to 47 parts in a million apart, which is 77 ms in the third table's 27 minutes. Its largest bound grew by 72.
+With chrony no offset was over 2.7 ms, so `merge` allowed 10 ms in place of 100. It found no stale read in either release.
+
+| | 8371325a | 91e0b8ee |
+| --- | --- | --- |
+| Steady: tasks, and their mean, median and p99 wait in s | 1,613; 13.0, 9.7, 43.6 | 1,652; 15.1, 11.0, 59.3 |
+| Bare round trips then, from a worker and between day nodes, ms | 3.4, 4.7 | 4.0, 7.6 |
+| The limit of a steady task, and the mean wait over it | 4.3 s; **3.0** | 5.1 s; **3.0** |
+| The same for the whole run | 4.1 s; 4.3 | 4.9 s; 3.3 |
+| Growing: tasks, p99 in s, and **its ratio** | 877; 67.8; **1.55** | 1,794; 69.0; **1.16** |
+| Each growing, and the worst 30 s | 1.01, 1.46, 1.92; 1.92 | 0.81, 0.91, 1.39; 1.47 |
+| Shrinking: tasks, p99 in s, and **its ratio** | 1,228; 94.5; **2.17** | 2,498; 61.4; **1.04** |
+| Each shrink, and the worst 30 s | 1.15, 1.31, 2.77; 2.97 | 1.03, 1.15, 0.94; 1.43 |
+| Windows with a night node out of service | 1.79 | 0.71 |
+| Go clients' p99 in s: steady, growing, shrinking | 1.12, 12.4, 2.81 | 1.49, 3.12, 2.65 |
+| The longest call of a mount, and of a Go client, s | 7.1; **13.1, and 18 passed 10** | 5.0; 4.9 |
+| A handoff's pause: p99 and worst, ms | 476; 1,340 | 141; 501 |
+| Bucket GETs, and bytes read across zones | 220,623; 12% | 90,000; 2.7% |
+| The Go clients' tasks for each of their CPU-seconds | 3.94 | **2.71** |
+
+These rows are of 91e0b8ee.
+
+| | took | the limit | over it | half, 90% and the last of the machines | typical and slowest 1% | the machines were | the last were last because |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A steady task | 15.1 s, the mean | 5.1 s | 3.0 | | 11.0 s, 59.3 s | Day nodes 51% computing, workers 29% | They wrote a frame in 8 KiB pieces |
+| One write | 12.6 ms, the mean | 4.6 ms | 2.7 | | 10.3 ms, 91 ms | waiting: writes are 76% of the mounts' time | One day node lost 29% of its processors to its host |
+| Growing | 44 to 46 s | 12 s | 3.8 | 44, 45, 45 s | a task 10 to 18 s, 48 to 82 s | Night machines 64% computing | Shards move in waves |
+| Shrinking | 104 to 106 s | 4 s, for 7 GB unflushed | 26 | 85, 89, 89 s | 10 to 12 s, 56 to 68 s | Day nodes 48% computing | It prepares and moves in waves |
+
+**Both ratios are under 1.2 for the first time, but a slow steady cluster flatters them.** One day node lost a quarter to a third of its processors throughout the new run, and none did in the old run's steady window. A resize takes load off such a node.
+Against 0.5.0's steady p99, the new code's resizes give 1.58 and 1.41. So the growing p99 is level with 0.5.0's, and the shrinking one is a third lower. The hosts also grew busier during each run, and 0.5.0's worst resize was its last.
+
+- **What has gained** is the tail of single calls in a resize. Every gate held, where 0.5.0's Go clients waited over 10 s to connect to a joiner.
+- **The steady wait has not.** It is three times its limit in both. Kept names cut a task's start from 2.2 to 1.8 s, which is little beside the frame's writes.
+- **Go clients use 45% more processor time for a light task.** Each release made that load with its own program, so some of this may be the benchmark's. It was not traced.
