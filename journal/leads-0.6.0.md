@@ -6,7 +6,7 @@ Testers, all models, tried the new features on real processes. Their losses and 
 
 - A `create` waited over 66 s while its node answered, in a draft of a test of truncations beside long writes. The nodes logged nothing. It did not show again in 220 s of truncations, long writes, removals and creates from two mounts: the longest of 8,594 creates took 0.6 s.
 - A clone of a busy tree of 2,200 files neither ended nor failed in 150 s, at a load of 45. A smaller one failed cleanly.
-- In an emulated guest with Linux 6.12, `shoal check watch` failed both of its runs, with stalls of 14.4 and 10.8 s. Release 0.5.0 passed both, with 7.0 and 9.7 s. It needs a quiet machine.
+- In an emulated guest with Linux 6.12, whose two processors were full, the longest stalls of `shoal check watch` were 24, 7 and 40 s, in turn with 0.5.0's 5, 14 and 23. On Linux 6.1 they were 28 and 11. A starved Go client counts as far once its quickest answer takes 10 ms, and then fetches ahead, which adds work. A build without that gave 12 and 11 s.
 - A killed job took 6.28 s to end, where 6.2 is promised.
 - A rolling restart of six nodes took over 150 s. One idle node took 20 s, and 18 on 0.5.0.
 

@@ -181,4 +181,4 @@ Against 0.5.0's steady p99, the new code's resizes give 1.58 and 1.41. So the gr
 
 - **What has gained** is the tail of single calls in a resize. Every gate held, where 0.5.0's Go clients waited over 10 s to connect to a joiner.
 - **The steady wait has not.** It is three times its limit in both. Kept names cut a task's start from 2.2 to 1.8 s, which is little beside the frame's writes.
-- **Go clients use 45% more processor time for a light task.** Each release made that load with its own program, so some of this may be the benchmark's. It was not traced.
+- **Go clients use 45% more processor time for a light task.** Each release made that load with its own program, so some of this may be the benchmark's. It did not show with 100 clients on one machine, where one run of each took 8.4 s against 0.5.0's 10.0, and their profiles were alike.
