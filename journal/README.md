@@ -185,6 +185,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Replaying a seed](replaying-a-seed.md). How is one interleaving of goroutines run twice?
 - [Sweeps of new seeds before 0.4.0](seed-sweeps.md). Which seeds failed, and was the system or the simulator wrong?
 - [An outside check of the promises of 0.4.0](promise-check-of-0.4.0.md). Which promises held in a record of real clients under faults?
+- [An outside check of the promises of 0.6.0](promise-check-of-0.6.0.md). What did it find before and after the last fixes, and were the changes to its checker sound?
 - [How `shoal check` judges a history](check.md). How are a few hundred thousand calls checked for linearizability?
 - [Controlling a local cluster's processes](local-cluster.md). How are 60 local nodes found, paused and cut off without root?
 - [The record of slow calls](slow-calls.md). How do we learn what a slow call waited for?
