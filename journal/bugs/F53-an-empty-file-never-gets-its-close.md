@@ -10,3 +10,6 @@
 To let any close finish an empty file was passed over. A late word would then finish one that has been opened again and emptied.
 
 **Test.** `watch.TestAnEmptyFileIsFinishedOnAnyShard` fails without the fix. Its first draft passed, since the files of a lone worker stay with their folder.
+
+**What is left.** The fix mends only new births. Another tester, a model, held 30 empty logs open on mounts of 0.5.0 through the nodes' upgrade, and 21 got no `close`. All 30 written ones did. A salvage of those was not run.
+It was found after the release's last check, so no fix was tried. One would let any close finish an empty file that was stored before level 6. `TestAnEmptyFileFromBeforeTheUpgradeIsFinished` is marked as expected to fail.

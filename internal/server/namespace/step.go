@@ -7,8 +7,12 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
+
+// RuleVersionAtBirth is what lets the close of an empty file count. Release 0.5.0 lacks it.
+var RuleVersionAtBirth = rule.Declare("a file that is born open has the version that its client was told")
 
 // ErrRaced means that something changed between planning and doing. Plan again, with no old facts.
 var ErrRaced = errors.New("the tree changed while the request was being planned")
@@ -112,7 +116,7 @@ func (t *Txn) giveBirth(step Step) fsop.Attr {
 		t.queueOrphan(ino, t.pos)
 	}
 	t.touchData(&node)
-	if node.Closer = step.Closer; node.Closer != 0 {
+	if node.Closer = step.Closer; node.Closer != 0 && RuleVersionAtBirth.Kept() {
 		node.DataVersion = ino.Born() // The closer goes by the version in the vote, and an intent is finished in a later record.
 	}
 	t.putInode(&node)

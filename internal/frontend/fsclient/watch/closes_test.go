@@ -13,6 +13,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
@@ -146,7 +147,16 @@ func TestAFrameThatIsRewrittenJustAfterADeathIsFinished(t *testing.T) {
 	})
 }
 
-func TestAnEmptyFileIsFinishedOnAnyShard(t *testing.T) {
+func TestAnEmptyFileIsFinishedOnAnyShard(t *testing.T) { wantEmptyFilesFinished(t) }
+
+// Without the rule, a file is stored as an owner of 0.5.0 stores it.
+func TestAnEmptyFileFromBeforeTheUpgradeIsFinished(t *testing.T) {
+	knownbug.Open(t, "F53", "no close has come")
+	defer namespace.RuleVersionAtBirth.Omit()()
+	wantEmptyFilesFinished(t)
+}
+
+func wantEmptyFilesFinished(t *testing.T) {
 	withFarm(t, simcluster.Options{}, func(f *farm) {
 		events := f.watch(f.watcher, "/show", client.WatchOptions{})
 		events.expect("ready /show")
