@@ -6,6 +6,41 @@ Each run had a new, flat local cluster. "Host" is how many processor-seconds the
 **On 3f98a399, the geometric mean of the four loads is 1.46 times that of 0.5.0, and 1.16 times MooseFS's.** Its two batches come first here.
 The earlier batches, from before the work on speed, showed no gain: the mean was 0.85 times that of 0.5.0. [The third](#three-rows-again-on-482a6554) repeated the three rows that looked worst, and found no loss in them.
 
+## Render night at full size
+
+    taskset -c 0-19 shoal dev up --dir D --detach --mounts 9 --journal-size 2GiB --cache-disk 1GiB
+    shoal bench render-night --mount ... --tree t --setup-only --rate 3 --frame-size 10MB-25MB --frame-room 60GB \
+        --textures 256 --texture-size 8MiB --misses 2000 --modules 623 --layers 200 --assets 2000 --tiles 256 --shots 256
+    shoal flush --dir D
+    shoal dev up --dir D --detach --journal-size 256MiB --cache-disk 256MiB      # for the night's nodes
+    taskset -c 0-19 shoal bench render-night --mount ... --tree t --share 0/1 --start-at ... --duration ... &
+    taskset -c 20-31 shoal dev scale 60 --dir D                                  # 90 s into the run
+    shoal dev scale 6 --dir D                                                    # 30 s after that has returned
+
+Each version ran its own cluster, and b313bf27 made the load for all, with a new seed each time. That commit is 0.6.0 before its last fixes, and before [polling](polling.md) was removed. The bucket was on ext4, and all other disks in memory.
+A script cut the windows from the saved tasks. Steady is from 20 to 90 s. A change lasts until 30 s after its command returned, with no test of warm caches, and has the tasks that ran on into it. The rows are in the order in which they ran, and **45dd56a had another machine of the same kind.**
+
+| Code | Network | Host | Tasks: steady, growing, shrinking | Steady median and p99, s | Growing (worst 30 s) | Shrinking (worst 30 s) | They took, s | Longest call, s | Tasks per CPU-second: steady, whole run | PUT over stored |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 45dd56a | flat | 224 | 193, 102, 104 | 1.29, 3.54 | 1.20 (1.29) | 1.07 (1.15) | 7, 5 | 0.82 | 0.45, 0.39 | 1.05 |
+| 0.5.0 | flat | | none: the load was ready 1.2 s after the start that the script had set | | | | | | | |
+| b313bf27 | flat | 668 | 206, 185, 398 | 2.51, 5.90 | 1.67 (1.88) | 1.28 (1.44) | 31, 93 | 0.28 | 0.30, 0.25 | 1.02 |
+| 0.5.0 | flat | 55 | 197, 150, 125 | 2.63, 5.21 | 1.03 (1.03) | 0.84 (0.92) | 7, 12 | 0.31 | 0.30, 0.29 | 1.01 |
+| b313bf27 | flat | 3 | 200, 182, 326 | 1.65, 3.42 | 1.13 (1.19) | 1.07 (1.15) | 31, 87 | 0.22 | 0.39, 0.31 | 1.03 |
+| 0.5.0 | flat | 2 | 173, 102, 133 | 2.22, 4.12 | 1.07 (1.12) | 1.12 (1.20) | 8, 11 | 0.22 | 0.32, 0.30 | 1.01 |
+| b313bf27 | flat | 48 | 203, 207, 382 | 2.08, 4.09 | 1.28 (1.48) | 1.07 (1.09) | 30, 89 | 0.21 | 0.33, 0.29 | 1.04 |
+| 0.5.0 | zoned | 4 | 207, 126, 134 | 3.98, 11.18 | 1.21 (1.29) | 1.15 (1.15) | 7, 12 | 0.36 | 0.24, 0.21 | 1.01 |
+| b313bf27 | zoned | 4 | 193, 217, 379 | 3.06, 8.97 | 1.48 (1.64) | 1.23 (1.40) | 31, 87 | 0.24 | 0.27, 0.23 | 1.05 |
+| 0.5.0, two runs pooled | flat | | 370, 252, 258 | 2.43, 4.96 | 1.08 | 0.93 | | | | |
+| b313bf27, three runs pooled | flat | | 609, 574, 1,106 | 2.10, 5.71 | 1.32 | 1.01 | | | | |
+
+Every gate held, and no task began more than 0.01 s late. Even pooled, no side has the 1,500 tasks that a p99 needs, and the disturbed run sets the pooled p99.
+
+- **The main number is no better than 0.5.0's, and while growing it was worse in all three pairs.** In seconds, the growing p99 was 3.86 against 5.37, 5.22 against 4.41, and 13.3 against 13.5. Here the longer resizes bought nothing that shows. They gain [on thin links](what-a-resize-costs.md#on-thin-links), which this machine does not have.
+- **The steady wait is lower than 0.5.0's in the three pairs:** the median by 37, 6 and 23%, and the p99 by 34, 1 and 20%. Half was the aim. The disturbed run had a higher p99 than any flat run of 0.5.0.
+- **Nothing here beats the first version, but for the longest call.** Its one run had the lowest median and the most tasks per CPU-second, with ratios like ours. We did not trace which of the later changes cost that, or how much of it is the other machine.
+- **The bucket is sent 1 to 4% more than by 0.5.0,** for each byte that it holds. That bought nothing known.
+
 ## The table, on 3f98a399
 
     shoal bench all --sync --keep --rows loads --duration 10s --shape 7419
