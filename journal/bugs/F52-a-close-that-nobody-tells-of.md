@@ -20,6 +20,8 @@ One mount made 652, 578 and 853 without [the look at a closing writer's fate](..
 
 **What is left.** A writer that closes and is cut off looks like one that was cut off first. So a whole fix must have `close` wait for the owner's answer, which costs each file a round trip and a commit, and holds every close up in an outage. A client that ends waits 1 s for its last words. To wait for longer would hold up every unmount in an outage, and any bound leaves the gap. The owner could drop the name of a client that has gone, but it cannot tell a finished file from one that was cut off.
 
+A tester, a model, also found that a write which is made but cancelled in a long cut leaves the client with an earlier version, so its close passes for a late one. That was after the release's last check, and no fix was tried. `TestACloseIsToldAfterAWriteInDoubt` is marked.
+
 **Tests.** `mount.TestClosesOutliveServingProcesses`, `TestTheCloseThatEndsALazyUnmountIsTold`, `TestAForcedUnmountFinishesNoOpenFile`, `watch.TestASuccessorTellsAtOnceOfTheFilesThatAreClosed` and `fsclient.TestADraftOutlastsTheWordOfItsClose` are for the fix. The first fails without either the early word or the saved flag. The second at first passed with the unmount's step left out. The mount's own descriptors of folders had kept the file system alive, so the kernel dropped no release. The test now waits until those are closed, and fails without the step.
 `mount.TestTheStopOfABusyMountTellsOfEachClose` and `watch.TestACloseIsToldThoughItsProgramExitsAtOnce` fail without the last two parts.
 `watch.TestACloseIsToldThoughItsClientEndsInAnOutage` and `TestACloseIsToldThoughItsClientDiesAtOnce` are marked as expected to fail.

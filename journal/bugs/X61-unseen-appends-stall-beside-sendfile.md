@@ -22,4 +22,6 @@ Each row is one run on three cores. [M26](M26-zeros-past-the-end-after-a-lapse.m
 
 **Cost.** A copy can get EINTR where a proof would have come within 500 ms ([M32](M32-a-copy-fails-while-its-source-shrinks.md)). The share of such copies did not change.
 
-**Test.** `mount.TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied` fails without the fix. It is among the costly tests, as A22's is.
+**Test.** `mount.TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied` fails without the fix. It runs only on request.
+
+**It is open again.** The check of costly tests before 0.6.0 failed it, with a call of 10.2 s. On six cores under Linux 7.3, in turn, the longest calls were 20.9, 16.4 and 13.8 s on 0.5.0, and 19.5, 19.2 and 15.4 s on 0.6.0. So it is no regression, and the fix is not enough on that machine. Why was not traced.

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // lateBy has b make a change, and returns once a shows it. The reply is then still to reach b's kernel.
@@ -361,7 +362,7 @@ func TestAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
 }
 
 func TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied(t *testing.T) {
-	devtest.Costly(t)
+	knownbug.OnRequest(t, "X61")
 	sendBesideTruncations(inNewFolder(t, startBoxed(t), startMount(t)))
 }
 

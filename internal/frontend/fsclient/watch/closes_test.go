@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -212,6 +213,33 @@ func TestACloseIsToldThoughItsClientDiesAtOnce(t *testing.T) {
 		events := f.watch(f.watcher, "/show", client.WatchOptions{})
 		events.expect("ready /show")
 		f.Cut("worker") // Nothing that it sends after the write arrives, as if it had exited.
+		check(frame.Close())
+		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
+
+// The write is made, but its answer is lost, so the close names an earlier version than the file has.
+func TestACloseIsToldAfterAWriteInDoubt(t *testing.T) {
+	knownbug.Open(t, "F52", "a finished file has only")
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		const cut = 10 * time.Second
+		events := f.watch(f.watcher, "/show", client.WatchOptions{})
+		events.expect("ready /show")
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		frame := must(f.worker.WithContext(ctx).Create("/show/frame"))
+		must(frame.Write([]byte("half")))
+		for i := range 3 {
+			f.Net.Cut(fmt.Sprint("n", i), "worker")
+		}
+		time.AfterFunc(time.Second, cancel)
+		time.AfterFunc(cut, f.Net.HealAll)
+		if _, err := frame.Write([]byte("more")); err == nil {
+			t.Fatal("the write has had its answer")
+		}
+		time.Sleep(cut)
 		check(frame.Close())
 		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
 			t.Errorf("a finished file has only %q", got)
