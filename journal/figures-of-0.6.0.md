@@ -1,10 +1,105 @@
 # Figures of release 0.6.0
 
-These are all the runs of five batches, made shortly before the release. Each batch had a quiet virtual machine of 32 cores (AMD EPYC), with 128 GiB, Linux 6.18 and 79 GB free on ext4.
-Each run had a new, flat local cluster. "Host" is how many processor-seconds the machine waited for its host, which was far from quiet in some runs. Release 0.5.0 is 8371325a. No run failed a gate.
+These are all the runs that were made for the release on one machine. Each batch had a virtual machine of 32 cores (AMD EPYC) to itself, with 128 GiB, Linux 6.18 and 79 GB free on ext4.
+Each run had a new local cluster. "Host" is how many processor-seconds the machine waited for its host, which was far from quiet in some runs. Release 0.5.0 is 8371325a, and the first version is 45dd56a. No run of Shoal failed a gate.
 
-**On 3f98a399, the geometric mean of the four loads is 1.46 times that of 0.5.0, and 1.16 times MooseFS's.** Its two batches come first here.
-The earlier batches, from before the work on speed, showed no gain: the mean was 0.85 times that of 0.5.0. [The third](#three-rows-again-on-482a6554) repeated the three rows that looked worst, and found no loss in them.
+**The geometric mean of the release's four loads is 1.43 times that of 0.5.0, and 0.92 times MooseFS's. Render night's ratios are no better than those of 0.5.0 or the first version.**
+The two sections on that come first. The rest is of earlier commits: 3f98a399 had 1.46 and 1.16 on another shape, and the batches before the work on speed showed no gain.
+
+## The release's table
+
+    all="shoal bench all --sync --keep --shape 3058 --mount ..."
+    $all --rows write,write-16,create,create-16,mkdir,mkdir-16,first-stat,create-own,create-shared --duration 2s
+    $all --rows stat,stat-16,miss,miss-16,open-read,open-read-16,tile,tile-16,ls-l,ls-l-16 --duration 1s
+    $all --rows tree --files 1000
+    $all --rows loads --duration 10s
+    $all --rows streams
+
+The new program made the load for all five systems, and [Performance](../docs/internals/performance.md#beside-moosefs-and-cephfs) describes them. The shape was picked before any run, and no other was tried. For the floor, 0.6.0's first command also had `--dir`.
+The first round had e4347893 and one machine. The others had 8b9c7970, the release's last change to the code, and another machine. The floor was 351, 358 and 312 µs, so a `write` took 3.0, 2.8 and 3.5 times that.
+
+| round | the order, with the host's waits |
+| --- | --- |
+| 1 | 0.6.0 (22), 0.5.0 (83), MooseFS (21), CephFS (1), disk (0) |
+| 2 | disk (202), CephFS (2), MooseFS (251), 0.5.0 (291), 0.6.0 (69) |
+| 3 | 0.5.0 (1), MooseFS (5), 0.6.0 (11), disk (0), CephFS (27), and part of CephFS again (688) |
+
+**The host favoured 0.6.0 in the first two rounds, and spoiled the second.** The third is the fairest, and there the loads' mean is 1.11 times that of 0.5.0, and 0.80 times MooseFS's. So the medians flatter us.
+
+In the first round CephFS did not get past `create` or `fresh-frames` in 150 s, which lost those two commands' other rows too. Later its rows ran in smaller commands, and those two did not finish in 30 and 45 s. We did not find out why.
+Its `write`, `mkdir`, `first-stat` and loads are therefore of rounds 2 and 3 and the extra run. In round 3, seven calls of its `republished-tiles` took over 10 s.
+
+A cell gives the runs in order. A ratio is of the medians, with each round's own in brackets, and above 1 it means that 0.6.0 is faster.
+
+| workload | figure | 0.6.0 | 0.5.0 | MooseFS | CephFS | local disk | against 0.5.0 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `job-starts` | tasks/s | 15.7; 15.7; 15.9 | 11.1; 9.1; 14.3 | 9.85; 6.6; 8.79 | 2.3; 1.26; 0.877 | 338; 169; 355 | 1.41 (1.41; 1.73; 1.11) |
+| `job-starts` | p99, ms | 1,160; 1,120; 1,110 | 1,690; 1,900; 1,220 | 1,650; 2,620; 1,760 | 7,080; 12,000; 18,300 | 68.2; 182; 65 | 1.51 (1.46; 1.70; 1.10) |
+| `republished-tiles` | tasks/s | 84.2; 94.7; 88.3 | 61.1; 44.1; 65.9 | 73.3; 56.9; 81.8 | 14.8; 13.5; 7.63 | 245; 187; 299 | 1.45 (1.38; 2.15; 1.34) |
+| `republished-tiles` | p99, ms | 331; 256; 279 | 390; 554; 369 | 346; 468; 312 | 1,380; 1,850; 3,410 | 97.5; 128; 74.4 | 1.40 (1.18; 2.16; 1.32) |
+| `fresh-frames` | tasks/s | 91.1; 110; 89.4 | 80.6; 71.9; 99.4 | 132; 102; 141 |  | 415; 432; 566 | 1.13 (1.13; 1.53; 0.90) |
+| `fresh-frames` | p99, ms | 279; 235; 264 | 268; 310; 209 | 169; 229; 161 |  | 54; 47.4; 36.4 | 1.02 (0.96; 1.32; 0.79) |
+| `crowded-folder` | tasks/s | 965; 1,000; 834 | 532; 528; 728 | 2,020; 1,480; 2,490 | 213; 242; 53.2 | 11,800; 8,930; 13,100 | 1.81 (1.81; 1.89; 1.15) |
+| `crowded-folder` | p99, ms | 101; 88.6; 103 | 244; 267; 181 | 56.6; 61.6; 48.8 | 363; 336; 1,690 | 21.2; 23.6; 20.4 | 2.42 (2.42; 3.01; 1.76) |
+| `frames-sync` | MiB/s | 154; 222; 184 | 242; 225; 196 | 164; 161; 173 | 62.5; 68.2; 60.8 | 518; 365; 676 | **0.82** (0.64; 0.99; 0.94) |
+| `frames-fsync` | MiB/s | 185; 199; 101 | 239; 178; 227 | 152; 161; 166 | 57.7; 67; 65.3 | 553; 341; 719 | **0.81** (0.77; 1.12; 0.44) |
+| `large-write` | MiB/s | 121; 73.6; 141 | 101; 133; 106 | 79.9; 69.7; 81.1 | 31; 30.3; 32.2 | 792; 205; 1,080 | 1.14 (1.20; 0.55; 1.33) |
+| `large-write-8` | MiB/s | 313; 142; 408 | 287; 405; 120 | 419; 249; 413 | 127; 120; 118 | 1,670; 960; 1,830 | 1.09 (1.09; 0.35; 3.40) |
+| `first-read` | MiB/s | 771; 1,560; 562 | 452; 423; 400 | 776; 276; 750 | 377; 103; 463 | 13,000; 12,100; 15,000 | 1.82 (1.71; 3.69; 1.41) |
+| `first-read-8` | MiB/s | 2,400; 3,110; 3,350 | 622; 574; 519 | 2,210; 1,050; 2,010 | 989; 745; 1,090 | 10,100; 17,500; 10,100 | 5.42 (3.86; 5.42; 6.45) |
+| `write` | median, µs | 1,060; 1,020; 1,080 | 1,260; 1,540; 1,180 | 1,200; 1,350; 1,040 | 6,260; 6,910; 12,500 | 258; 594; 348 | 1.19 (1.19; 1.51; 1.09) |
+| `write` | p99, µs | 2,490; 1,700; 1,720 | 2,050; 2,390; 1,810 | 1,710; 3,700; 1,570 | 8,090; 8,720; 22,900 | 459; 3,110; 537 | 1.19 (0.82; 1.41; 1.05) |
+| `write-16` | median, µs | 1,970; 2,210; 1,840 | 2,560; 2,970; 2,410 | 3,490; 7,860; 3,230 | 15,500; 14,700; 39,600 | 1,070; 2,620; 1,000 | 1.30 (1.30; 1.34; 1.31) |
+| `write-16` | p99, µs | 8,720; 5,050; 3,700 | 4,520; 5,110; 4,550 | 6,090; 19,300; 5,600 | 21,200; 19,000; 59,500 | 2,900; 10,700; 1,700 | **0.90** (0.52; 1.01; 1.23) |
+| `create` | median, µs | 5,010; 4,030; 3,930 | 4,950; 5,540; 4,820 | 3,130; 3,130; 2,820 |  | 442; 688; 1,290 | 1.23 (0.99; 1.37; 1.23) |
+| `create` | p99, µs | 7,570; 6,420; 5,870 | 6,910; 7,500; 6,490 | 5,110; 5,210; 4,330 |  | 705; 3,570; 1,780 | 1.08 (0.91; 1.17; 1.11) |
+| `create-16` | median, µs | 8,980; 9,240; 8,060 | 9,900; 11,500; 9,830 | 11,100; 15,200; 9,760 |  | 1,650; 5,050; 1,790 | 1.10 (1.10; 1.24; 1.22) |
+| `create-16` | p99, µs | 20,100; 15,100; 12,900 | 13,100; 15,700; 13,600 | 17,300; 24,600; 15,500 |  | 3,050; 15,500; 4,820 | **0.90** (0.65; 1.04; 1.05) |
+| `mkdir` | median, µs | 3,060; 2,510; 2,310 | 3,180; 3,740; 3,100 | 442; 569; 397 | 1,250; 1,340; 3,310 | 31.1; 54; 28.5 | 1.27 (1.04; 1.49; 1.34) |
+| `mkdir` | p99, µs | 5,700; 3,590; 3,590 | 4,330; 5,440; 4,050 | 721; 2,280; 668 | 2,520; 2,510; 12,300 | 111; 246; 76.3 | 1.21 (0.76; 1.52; 1.13) |
+| `mkdir-16` | median, µs | 4,620; 6,000; 3,750 | 5,900; 6,950; 5,510 | 2,490; 3,470; 2,310 | 7,240; 6,850; 23,100 | 39.2; 70.1; 39.9 | 1.28 (1.28; 1.16; 1.47) |
+| `mkdir-16` | p99, µs | 11,600; 12,300; 7,570 | 8,720; 9,830; 7,440 | 4,590; 7,600; 4,180 | 44,300; 28,300; 90,700 | 4,060; 10,700; 126 | **0.75** (0.75; 0.80; 0.98) |
+| `first-stat` | median, µs | 108; 96.3; 95.7 | 82.4; 87; 72.7 | 241; 259; 228 | 5,050; 5,510; 3,460 | 3.38; 3.33; 3.12 | **0.86** (0.76; 0.90; 0.76) |
+| `first-stat` | p99, µs | 557; 410; 356 | 391; 451; 379 | 532; 680; 453 | 34,600; 7,140; 9,760 | 5.28; 5.63; 6.21 | **0.95** (0.70; 1.10; 1.06) |
+| `create-own` | files/s | 4,010; 3,030; 5,340 | 4,580; 2,620; 4,640 | 2,940; 1,110; 3,460 |  | 13,200; 4,410; 15,400 | **0.88** (0.88; 1.16; 1.15) |
+| `create-own` | p99, ms | 31.5; 37.2; 20.7 | 20.7; 36.2; 20.8 | 45.9; 98; 30.8 |  | 8.03; 34.1; 6.62 | **0.66** (0.66; 0.97; 1.00) |
+| `create-shared` | files/s | 911; 864; 1,030 | 848; 637; 808 | 2,120; 815; 2,240 |  | 8,580; 2,940; 8,820 | 1.13 (1.07; 1.36; 1.27) |
+| `create-shared` | p99, ms | 93.8; 104; 80.2 | 105; 197; 113 | 50.3; 142; 48 |  | 24.2; 63.2; 24.8 | 1.20 (1.12; 1.89; 1.41) |
+| `stat` | median, µs | 87; 80.9; 70.7 | 68.6; 78.3; 69.1 | 225; 249; 201 | 1,160; 1,270; 1,070 | 2.19; 3.01; 2.16 | **0.85** (0.79; 0.97; 0.98) |
+| `stat` | p99, µs | 291; 274; 228 | 225; 262; 222 | 934; 864; 799 | 1,690; 1,610; 1,520 | 4.48; 5.66; 3.42 | **0.82** (0.77; 0.96; 0.97) |
+| `stat-16` | median, µs | 172; 195; 166 | 161; 186; 163 | 1,220; 1,490; 1,220 | 6,130; 6,160; 5,600 | 2.99; 3.17; 2.9 | **0.95** (0.94; 0.95; 0.98) |
+| `stat-16` | p99, µs | 717; 1,900; 676 | 897; 1,550; 705 | 2,980; 4,460; 2,880 | 11,100; 11,500; 10,200 | 8.13; 6.66; 6.5 | 1.25 (1.25; 0.82; 1.04) |
+| `miss` | median, µs | 2.42; 3.25; 2.37 | 34.3; 39.7; 36.4 | 199; 238; 216 | 1,570; 1,410; 1,430 | 1.73; 2.42; 1.7 | 15 (14.2; 12.2; 15.4) |
+| `miss` | p99, µs | 5.31; 5.5; 4.19 | 148; 159; 144 | 471; 770; 467 | 2,150; 2,200; 1,970 | 3.25; 4.67; 3.25 | 27.9 (27.9; 28.9; 34.4) |
+| `miss-16` | median, µs | 3.09; 3.36; 2.83 | 2,360; 2,850; 2,440 | 4,010; 4,590; 3,930 | 10,100; 10,200; 9,240 | 2.4; 2.45; 1.89 | 790 (764; 848; 862) |
+| `miss-16` | p99, µs | 8.03; 13.5; 11.5 | 13,700; 18,600; 14,700 | 24,600; 29,200; 24,000 | 56,400; 56,400; 49,300 | 6.72; 5.09; 5.21 | 1,280 (1,710; 1,380; 1,280) |
+| `open-read` | median, µs | 352; 379; 371 | 324; 373; 348 | 350; 381; 315 | 1,380; 1,340; 1,260 | 6.94; 9.6; 6.78 | **0.94** (0.92; 0.98; 0.94) |
+| `open-read` | p99, µs | 741; 864; 868 | 774; 811; 823 | 627; 623; 705 | 2,100; 1,880; 1,770 | 17; 49.9; 18.4 | **0.94** (1.04; 0.94; 0.95) |
+| `open-read-16` | median, µs | 713; 741; 766 | 831; 1,140; 741 | 2,490; 2,740; 2,390 | 7,540; 6,880; 6,980 | 8.89; 10.6; 9.09 | 1.12 (1.17; 1.54; 0.97) |
+| `open-read-16` | p99, µs | 1,450; 1,580; 1,530 | 2,290; 3,850; 1,690 | 4,620; 5,080; 4,550 | 13,000; 12,100; 12,500 | 17.9; 45.1; 16.9 | 1.50 (1.58; 2.44; 1.10) |
+| `tile` | median, µs | 36.6; 42.8; 41.5 | 48.9; 44; 39.4 | 1.57; 2.45; 1.46 | 1.98; 1.62; 1.66 | 1.66; 2.21; 1.26 | 1.06 (1.34; 1.03; 0.95) |
+| `tile` | p99, µs | 142; 166; 177 | 198; 167; 136 | 4.54; 6.24; 4.35 | 4.8; 4.51; 4.83 | 3.55; 4.86; 2.91 | 1.01 (1.39; 1.01; 0.77) |
+| `tile-16` | median, µs | 90.1; 92.2; 95.2 | 97.3; 94.2; 87 | 2.06; 2.29; 1.84 | 2.05; 1.94; 1.88 | 1.57; 2.01; 1.57 | 1.02 (1.08; 1.02; 0.91) |
+| `tile-16` | p99, µs | 412; 408; 446 | 487; 750; 389 | 4.67; 4.96; 4.22 | 5.12; 4.61; 4.25 | 3.13; 4.45; 3.23 | 1.18 (1.18; 1.84; 0.87) |
+| `ls-l` | median, ms | 16.7; 17.8; 18.7 | 21; 19.1; 16.1 | 45.1; 50.1; 42.2 | 122; 99.6; 104 | 0.569; 0.729; 0.492 | 1.07 (1.26; 1.07; 0.86) |
+| `ls-l` | p99, ms | 20.1; 20.7; 24.1 | 24; 22.8; 20.1 | 52.4; 63.4; 48.5 | 133; 110; 115 | 1.74; 1.91; 1.12 | 1.10 (1.19; 1.10; 0.83) |
+| `ls-l-16` | median, ms | 41.7; 42.7; 43 | 54.5; 50.1; 43.3 | 238; 292; 246 | 579; 566; 583 | 0.791; 0.852; 0.778 | 1.17 (1.31; 1.17; 1.01) |
+| `ls-l-16` | p99, ms | 50.3; 49.3; 50.3 | 65; 62.7; 49.5 | 250; 312; 260 | 621; 587; 608 | 8.78; 18.7; 8.78 | 1.25 (1.29; 1.27; 0.98) |
+| `untar` | s | 6.46; 6.69; 6.8 | 12; 12.1; 9.36 | 2.81; 2.98; 3.25 | 4.66; 4.13; 4.34 | 0.0432; 0.05; 0.042 | 1.79 (1.86; 1.81; 1.38) |
+| `cp-r` | s | 4.37; 4.76; 4.32 | 7.31; 6.63; 5.52 | 3.26; 3.44; 3.67 | 8.82; 8.21; 7.97 | 0.0406; 0.0695; 0.0396 | 1.52 (1.67; 1.39; 1.28) |
+| `ls-lR` | s | 0.678; 0.684; 0.612 | 1.44; 1.36; 0.956 | 0.324; 0.359; 0.354 | 5.94; 5.42; 5.56 | 0.011; 0.0168; 0.011 | 2.01 (2.12; 1.99; 1.56) |
+| `rm-r` | s | 1.82; 1.9; 1.7 | 3.67; 2.97; 2.6 | 0.426; 0.477; 0.479 | 4.3; 4.04; 9.03 | 0.128; 0.206; 0.151 | 1.63 (2.02; 1.56; 1.53) |
+
+What the rows that are slower than 0.5.0 bought:
+
+| row | how sure the loss is | what it bought |
+| --- | --- | --- |
+| `first-stat` 0.86, `stat` 0.85, `stat-16` 0.95, `open-read` 0.94 | Each was slower in all three rounds, though the last three by only 2 to 6% in the third. | Nothing known. It may be the price of [kept names](kept-names.md), which make `miss` 15 times as fast, but `stat` and `open-read` were level on 3f98a399, which had those. |
+| `frames-sync` 0.82, `frames-fsync` 0.81 | The first was slower in all three rounds, and the second in two. Both were level on 3f98a399. | Nothing known. |
+| The p99 of `mkdir-16`, 0.75 | It was slower in all three rounds, and its median faster. | Nothing known. |
+| `create-own` 0.88, and the p99 of it, `write-16` and `create-16` | The first round alone has a clear loss. | Nothing known. |
+
+The benchmark has threads, so its `large-write` has no [chains](long-writes.md). There was no time for the zoned network, busy workers, the mounts' processor time for each task, or large shards through a handoff. The first version ran only render night.
 
 ## Render night at full size
 
@@ -135,7 +230,7 @@ Render night's longest call took 2.82 s, and finalizing 749 ms. The recorded loa
     shoal bench all --sync --keep --rows streams
 
 The new program made the load for all three systems, on four mounts, with `--dir` for 0.6.0 and `--mount` for the others. Shoal had six nodes. Each of three rounds ran MooseFS 3.0.117, then 0.5.0, then 0.6.0.
-[Performance](../docs/internals/performance.md#beside-moosefs) says what MooseFS promises less. The zoned network, other shapes, the rows with 16 callers, `create-own` and `create-shared` were not run.
+[Performance](../docs/internals/performance.md#beside-moosefs-and-cephfs) says what MooseFS promises less. The zoned network, other shapes, the rows with 16 callers, `create-own` and `create-shared` were not run.
 
 The host's waits were 23, 83 and 1,949 for MooseFS and 0.5.0 together, and 85, 45 and 613 for 0.6.0. **The third round was therefore badly disturbed,** and ran so slowly that time ran out for some of its rows.
 A cell gives the rounds in order. The ratio is of the medians, and above 1 it means that 0.6.0 is faster. The floor of 0.6.0's `write` was 391, 342 and 444 µs.
