@@ -193,6 +193,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 ## Measurements of the releases
 
 - [Figures of release 0.6.0](figures-of-0.6.0.md)
+- [What the checks gave on release 0.6.0](results-of-0.6.0.md)
 - [What the checks gave on release 0.4.0](results-of-0.4.0.md)
 - [What the regression cases gave on release 0.4.0](regression-cases-of-0.4.0.md)
 - [What the checks gave on release 0.3.0](results-of-0.3.0.md)

@@ -10,6 +10,10 @@ Testers, all models, tried the new features on real processes. Their losses and 
 - A killed job took 6.28 s to end, where 6.2 is promised.
 - A rolling restart of six nodes took over 150 s. One idle node took 20 s, and 18 on 0.5.0.
 
+## Nodes
+
+- One node's descriptors [grew by half in the soak](results-of-0.6.0.md#the-soak). The soak should keep a list of them beside its profiles.
+
 ## The mount
 
 - In that guest, a mount once logged at its unmount that its serving process had panicked, with no trace.
