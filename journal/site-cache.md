@@ -59,3 +59,8 @@ A cache whose own way to the cluster is slower than its mounts' is not passed by
 
 A node [suspends](half-working-machines.md) a holder whose confirmations take over 100 ms, once those add up to 3.5 s. A mount takes a lease on an open file or folder again before it confirms, so at 70 ms it needs 140.
 A test that changed an office's open files and folders from the farm was suspended after 9 to 14 rounds, and each opening then took 1.2 s in place of 0.2. That protects the farm, as it should. But a holder that is only far could keep its leases on what nobody changes, and does not yet.
+
+## A chunk that is only partly there
+
+`TestWarmingCountsOnlyWhatHasStayed` once counted 17 MiB in a cache of 16. Warming asked only whether the cache had some of each chunk, and one that is evicted while it is loaded comes back with only its later pieces.
+The cache now reads the whole chunk to answer. That costs one more pass over its own disk for each warming, which was not timed.

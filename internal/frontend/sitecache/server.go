@@ -155,7 +155,7 @@ func (s *Server) has(ctx context.Context, _ creds.Identity, req *cache.SiteReque
 	if err := s.admit(ctx, req); err != nil {
 		return nil, nil, err
 	}
-	return &cache.SiteHolding{Has: s.store.disk.HasSomeOf(req.Name)}, nil, nil
+	return &cache.SiteHolding{Has: s.store.hasWhole(req)}, nil, nil
 }
 
 func sumOf(req *cache.SiteRequest, data []byte) uint64 {

@@ -226,6 +226,11 @@ func (s *store) startAhead(ctx context.Context, req *cache.SiteRequest, keep boo
 
 func (s *store) hasRoom() bool { return s.inflow.HasRoom(mostAhead, s.clock.Now()) }
 
+// hasWhole reads the chunk, since one that is evicted while it is loaded comes back with only its later pieces.
+func (s *store) hasWhole(req *cache.SiteRequest) bool {
+	return !slices.ContainsFunc(piecesOf(req, diskcache.Range{To: int(req.Length)}), func(id pieceID) bool { return !s.isOnDisk(id) })
+}
+
 func (s *store) isOnDisk(id pieceID) bool {
 	_, lacking := s.disk.Read(id.name, id.Range)
 	return lacking.Len() == 0
