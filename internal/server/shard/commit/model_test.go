@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -40,8 +41,13 @@ type model struct {
 	*rig
 	random   *rand.Rand
 	counters []ident.Ino
+	// spare is a counter that only makeEarlyLater uses. Nobody holds a lease on it.
+	spare ident.Ino
 	// flushLock keeps checkpoints and exports apart, as the owner's does.
 	flushLock chan struct{}
+	// The replicas commit nothing after ceiling. It has its own lock, so that commits still overlap with the shard's work.
+	ceilingLock sync.Mutex
+	ceiling     ident.Pos
 
 	staging *modelRecord
 	hidden  map[ident.Ino][]*modelRecord // They are the pending records of each subject, in order.
@@ -69,9 +75,11 @@ func (m *model) isHidden(subject ident.Ino, matches func(*modelRecord) bool) boo
 }
 
 func (m *model) onRevoke(r *commit.Record) (takes time.Duration) {
-	if m.oneIn(50) {
+	switch {
+	case m.staging.subject == m.spare:
+	case m.oneIn(50):
 		takes = clock.LeaseTerm + m.upTo(time.Second)
-	} else if m.oneIn(4) {
+	case m.oneIn(4):
 		takes = m.upTo(30 * time.Millisecond)
 	}
 	if m.paused > 0 {
@@ -124,7 +132,7 @@ func (m *model) toggle(name string) func(*namespace.Txn) error {
 	}
 }
 
-// write logs one record. It must be visible by the time that it is acknowledged.
+// write logs one record at random.
 func (m *model) write() {
 	record := &modelRecord{subject: m.anyCounter()}
 	build := m.increment(record.subject)
@@ -132,8 +140,13 @@ func (m *model) write() {
 		record.subject, record.name = ident.Root, fmt.Sprint("name", m.random.IntN(6))
 		build = m.toggle(record.name)
 	}
+	m.submit(record, build, record.name == "" && m.oneIn(2))()
+}
+
+// submit logs a record, and returns a function that sees it to its end. It must be visible by the time that it is acknowledged.
+func (m *model) submit(record *modelRecord, build func(*namespace.Txn) error, offer bool) (settle func()) {
 	proposal := &commit.Proposal{Exempt: m.oneIn(5), Build: func(t *namespace.Txn) error { m.staging = record; return build(t) }}
-	if record.name == "" && m.oneIn(2) {
+	if offer {
 		proposal.Answer = func(r *commit.Record, _ *namespace.Txn) {
 			if record.offered = true; m.MarkEarly(r) {
 				m.noteEarly(record)
@@ -141,23 +154,54 @@ func (m *model) write() {
 		}
 	}
 	r, err := m.Submit(m.ctx, proposal)
-	if r != nil && r.MaySettleLater() && m.oneIn(2) {
-		settled := make(chan error, 1)
-		m.SettleLater(r, func(err error) { settled <- err })
-		err = <-settled
-	} else if r != nil {
-		err = m.Settle(m.ctx, r)
+	return func() {
+		if r != nil && r.MaySettleLater() && m.oneIn(2) {
+			settled := make(chan error, 1)
+			m.SettleLater(r, func(err error) { settled <- err })
+			err = <-settled
+		} else if r != nil {
+			err = m.Settle(m.ctx, r)
+		}
+		m.locked(func() {
+			if err != nil || record.pos == 0 || slices.Contains(m.hidden[record.subject], record) {
+				m.faultf("record %d is acknowledged with %v while it is not visible", record.pos, err)
+			}
+		})
 	}
+}
+
+// makeEarlyLater stages, amid the other actors, what chance brings about in about one seed in 15. A record is refused
+// because it builds on a late one. That one becomes visible, and a third record arrives before the second is committed.
+func (m *model) makeEarlyLater() {
+	m.flushLock <- struct{}{} // An export would wait for the records that are held back here, and keep the third out.
+	defer func() { <-m.flushLock }()
+	commitThrough := func(pos ident.Pos) {
+		m.ceilingLock.Lock()
+		defer m.ceilingLock.Unlock()
+		m.ceiling = pos
+	}
+	late, refused, last := &modelRecord{subject: m.spare}, &modelRecord{subject: m.spare}, &modelRecord{subject: m.spare}
+	var settling sync.WaitGroup
+	commitThrough(0)
+	settleLate := m.submit(late, m.increment(m.spare), false)
+	settling.Go(m.submit(refused, m.increment(m.spare), true))
+	commitThrough(late.pos)
+	settleLate()
+	settling.Go(m.submit(last, m.increment(m.spare), true))
 	m.locked(func() {
-		if err != nil || record.pos == 0 || slices.Contains(m.hidden[record.subject], record) {
-			m.faultf("record %d is acknowledged with %v while it is not visible", record.pos, err)
+		if !refused.early || !last.early {
+			m.faultf("records %d and %d need only their commit, and are not early", refused.pos, last.pos)
 		}
 	})
+	commitThrough(math.MaxUint64)
+	settling.Wait()
 }
 
 // noteEarly makes a record early, and all beneath it. From now on no read may pass any of them.
 func (m *model) noteEarly(record *modelRecord) {
-	m.reached["a record was early"]++
+	if record.subject != m.spare {
+		m.reached["a record was early"]++
+	}
 	for _, hidden := range m.hidden[record.subject] {
 		if !hidden.offered || hidden.confirmedAt.After(hidden.logged) {
 			m.faultf("early record %d needs more than its commit", record.pos)
@@ -316,12 +360,13 @@ func runModel(t *testing.T, seed uint64, reached map[string]int) (faults []strin
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{
 			rig: newRig(t, seed), random: ident.SeededRandom(seed), flushLock: make(chan struct{}, 1), reached: reached,
-			hidden: map[ident.Ino][]*modelRecord{}, counts: map[ident.Ino]uint32{}, names: map[string]bool{},
+			hidden: map[ident.Ino][]*modelRecord{}, counts: map[ident.Ino]uint32{}, names: map[string]bool{}, ceiling: math.MaxUint64,
 		}
 		for i := range 4 {
 			name := fmt.Sprint("counter", i)
 			m.counters, m.names[name] = append(m.counters, m.newCounter(name)), true
 		}
+		m.spare, m.names["spare"] = m.newCounter("spare"), true
 		m.revoke, m.published = m.onRevoke, m.onPublish
 		m.log.automatic.Store(false)
 		m.log.tryAdmit = func() bool { return !m.oneIn(8) }
@@ -331,7 +376,9 @@ func runModel(t *testing.T, seed uint64, reached map[string]int) (faults []strin
 		replicating, stop := context.WithCancel(m.ctx)
 		replicas.Go(func() {
 			for clock.Sleep(replicating, m.upTo(5*time.Millisecond)) == nil {
-				m.log.commit(m.log.Committed() + ident.Pos(m.random.IntN(4)))
+				m.ceilingLock.Lock()
+				m.log.commit(min(m.log.Committed()+ident.Pos(m.random.IntN(4)), m.ceiling))
+				m.ceilingLock.Unlock()
 			}
 		})
 		repeat := func(times int, gap time.Duration, acts ...func()) {
@@ -350,6 +397,7 @@ func runModel(t *testing.T, seed uint64, reached map[string]int) (faults []strin
 		repeat(5, 100*time.Millisecond, m.pause)
 		repeat(3, 100*time.Millisecond, m.checkpoint)
 		repeat(3, 200*time.Millisecond, m.export)
+		repeat(1, 200*time.Millisecond, m.makeEarlyLater)
 		actors.Wait()
 		stop()
 		replicas.Wait()
