@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,22 +31,37 @@ func longBuffer(t *testing.T, text string, into int) []byte {
 }
 
 func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
+	const namedEvery = 20 * time.Second // A timer names each file that stays open to its owner, in one more round trip.
 	m := newMeter(t)
 	for i, c := range []struct{ length, into, pieces int }{{fusedev.MaxIO + 1, 0, 2}, {2 * fusedev.MaxIO, 100, 3}, {8 * fusedev.MaxIO, 0, 8}, {8 * fusedev.MaxIO, 100, 9}, {17*fusedev.MaxIO + 5, 4000, 18}} {
-		name := string(rune('a' + i)) // Numbered names would be a sequence, which the mount follows with requests of its own.
-		f := m.open(name, os.O_RDWR|os.O_CREATE)
-		writeAt(t, f, 0, "head")
-		buffer := longBuffer(t, randomText(1, c.length), c.into)
-		for round := range 2 { // The second call has the same place, length and buffer.
-			text := randomText(byte(2*i+round), c.length)
-			copy(buffer, text)
-			m.read()
-			written, err := unix.Pwrite(int(f.Fd()), buffer, 4)
-			must(t, err)
-			wantEqual(t, "the count", written, c.length)
-			wantEqual(t, "the round trips", m.read().Cost.RoundTrips, c.pieces)
-			wantEqual(t, "the kernel's size", kernelsSize(t, f), int64(4+c.length))
-			m.wantContent(name, "head"+text)
+		writeTwice := func(name string) (roundTrips [2]int) {
+			f := m.open(name, os.O_RDWR|os.O_CREATE)
+			writeAt(t, f, 0, "head")
+			buffer := longBuffer(t, randomText(1, c.length), c.into)
+			for round := range roundTrips { // The second call has the same place, length and buffer.
+				text := randomText(byte(2*i+round), c.length)
+				copy(buffer, text)
+				m.read()
+				written, err := unix.Pwrite(int(f.Fd()), buffer, 4)
+				must(t, err)
+				wantEqual(t, "the count", written, c.length)
+				roundTrips[round] = m.read().Cost.RoundTrips
+				wantEqual(t, "the kernel's size", kernelsSize(t, f), int64(4+c.length))
+				m.wantContent(name, "head"+text)
+			}
+			must(t, f.Close())
+			return roundTrips
+		}
+		for try := 1; ; try++ {
+			name := strings.Repeat(string(rune('a'+i)), try) // Numbered names would be a sequence, which the mount follows with requests of its own.
+			began := time.Now()
+			got, want := writeTwice(name), [2]int{c.pieces, c.pieces}
+			open, extra := time.Since(began), got[0]+got[1]-2*c.pieces
+			if isTimers := min(got[0], got[1]) >= c.pieces && extra <= int(open/namedEvery); got == want || !isTimers || try == 6 {
+				wantEqual(t, "the round trips", got, want)
+				break
+			}
+			t.Logf("a file was open for %v, and had %v round trips", open, got)
 		}
 	}
 }
