@@ -6,12 +6,16 @@ func TestAnImportDoesNotVouchForAWriteThatFollowsItsComparison(t *testing.T) {
 	withStudio(t, withACLs, func(s studio) {
 		s.sh("echo one > texture; touch -d @1000 texture")
 		s.in(plain)
-		for _, change := range []string{"touch -d @1000 texture", "chmod 600 texture"} {
-			s.sh(change)
+		afterTouch := "mend texture"
+		if s.lacksADisk() { // There an import vouches for no file, so it leaves the copy the time of the write.
+			afterTouch = "copy texture"
+		}
+		for _, c := range []struct{ change, want string }{{"touch -d @1000 texture", afterTouch}, {"chmod 600 texture", "mend texture"}} {
+			s.sh(c.change)
 			meddled := s
 			meddled.quirks.BeforeClose = func() { s.must(s.worker.WriteFile("show/texture", []byte("two\n"), 0)) }
 			meddled.in(plain)
-			s.wantChanges(s.in(plain), "mend texture")
+			s.wantChanges(s.in(plain), c.want)
 		}
 	})
 }
