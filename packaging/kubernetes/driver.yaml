@@ -39,7 +39,7 @@ spec:
         - operator: Exists
       containers:
         - name: driver
-          image: registry.example.com/shoal:0.6.0
+          image: registry.example.com/shoal:0.7.0
           # With --enter-host, every path and every name of a server is the host's.
           args:
             - csi

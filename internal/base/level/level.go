@@ -17,16 +17,16 @@ type Level uint8
 const (
 	// unrecorded is the level of a tree that records none, as those of releases up to 0.3.0 do.
 	unrecorded Level = 3
-	// Previous is the level of release 0.5.0.
-	Previous Level = 5
+	// Previous is the level of release 0.6.0.
+	Previous Level = 6
 	// Current is the level of this release.
-	Current Level = 6
+	Current Level = 7
 )
 
 // These name the releases of the levels. A package's build replaces Release with its own version.
 const (
-	PreviousRelease = "0.5.0"
-	Release         = "0.6.0"
+	PreviousRelease = "0.6.0"
+	Release         = "0.7.0-dev"
 )
 
 // OfRelease returns the level of the release that a program calls itself. Any name but an earlier release's counts as this one's.
@@ -69,26 +69,8 @@ func (g Gate) Check(at Level) error {
 		"Run this release on every node, and then `shoal upgrade finalize`", ErrNotFinalized, at, g.Level, g.name)
 }
 
-// PreparedShrink lets a drain go by the stages of config.Shrink. A node of 0.5.0 would not pass those on.
-var PreparedShrink = Gate{6, "preparing a shrink"}
-
-// LentBlocks is what a node must know to be asked for the blocks of a shard that it hands off.
-var LentBlocks = Gate{6, "lending metadata"}
-
-// ReplacedCredential lets a client keep its id under another credential. A node of 0.5.0 would take it for a stranger.
-var ReplacedCredential = Gate{6, "replacing a mount's credential"}
-
-// GivenBackLeases is a request that a node of 0.5.0 does not know.
-var GivenBackLeases = Gate{6, "giving leases back"}
-
-// StampedSectors lets a journal answer after one sync. Release 0.5.0 cannot open a folder that has them.
-var StampedSectors = Gate{6, "stamping the journals' sectors"}
-
-// StatAhead is a request for an inode that recalls nothing. A node of 0.5.0 would take it for an ordinary one.
-var StatAhead = Gate{6, "fetching inodes ahead"}
-
-// Watching is a request that a node of 0.5.0 would refuse.
-var Watching = Gate{6, "watching for changes"}
+// EarlierWriters is the level from which a shard stores the writers of a file that a later one has displaced.
+var EarlierWriters = Gate{6, "storing a file's earlier writers"}
 
 // ChainedWrites have a condition that a node of 0.5.0 would ignore.
 var ChainedWrites = Gate{6, "chaining the pieces of a long write"}

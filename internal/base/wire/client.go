@@ -29,7 +29,7 @@ type ClientOptions struct {
 	Zone ident.Zone
 	// Secret decides the client's ID. A zero one is drawn afresh.
 	Secret Secret
-	// FirstSerial, if set, keeps the ID that the Secret had with that credential. It needs level.ReplacedCredential.
+	// FirstSerial, if set, keeps the ID that the Secret had with that credential.
 	FirstSerial uint64
 	Clock       clock.Clock // for deadlines; package time's if nil
 	// OnNotice, if set, is given each notice on the goroutine that read it. It must not block, or keep the bytes.

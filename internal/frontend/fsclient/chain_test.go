@@ -22,7 +22,7 @@ import (
 
 func TestThePiecesOfALongWriteShareTheirWaits(t *testing.T) {
 	const sync, pieces = 20 * time.Millisecond, fsclient.MaxChain
-	for at, chains := range map[level.Level]bool{level.Current: true, level.Previous: false} {
+	for _, at := range []level.Level{level.Current, level.Previous} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx := t.Context()
 			cluster := must(simcluster.Up(ctx, simcluster.Options{Seed: 1, Nodes: 3, Shards: 1, JournalBytes: 512 << 20, DiskLatency: sync, Level: at}))
@@ -31,7 +31,7 @@ func TestThePiecesOfALongWriteShareTheirWaits(t *testing.T) {
 			f := p.create(ctx, "frame", data) // The nodes learn how fast the journals are.
 			began := time.Now()
 			written := must(f.Write(ctx, root, data, 3))
-			if took := time.Since(began); took < pieces*sync != chains {
+			if took := time.Since(began); took >= pieces*sync {
 				t.Errorf("at level %v, %d pieces took %v", at, pieces, took)
 			}
 			if written.Bytes != len(data) || written.End != written.Attr.Size || !bytes.Equal(readAll(ctx, f, 2*len(data))[3:], data) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -51,7 +50,7 @@ func (f *File) StopWriting() {
 // the close has left the process when it returns, if the owner is connected.
 func (f *File) CloseBeforeExit() {
 	c, wrote := f.client, f.willClose
-	if f.Close(); !wrote || !level.Watching.Open(c.Level()) || !c.closings.owes(f.ino) {
+	if f.Close(); !wrote || !c.closings.owes(f.ino) {
 		return
 	}
 	if last, shard := c.wrote(f.ino), f.ino.Shard(); len(last) > 0 && !c.closings.isWriting(f.ino) {

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -65,7 +64,7 @@ func (c *Client) drop(keys []fsop.Key) {
 // giveBack does nothing with fewer guesses than least. The scout then begins afresh, since it would not list a folder twice.
 func (s *scout) giveBack(least int) {
 	c, keys := s.client, s.guesses.takeAll(least)
-	if len(keys) == 0 || !level.GivenBackLeases.Open(c.Level()) || !c.begin() {
+	if len(keys) == 0 || !c.begin() {
 		return
 	}
 	go func() {

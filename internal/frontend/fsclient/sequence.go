@@ -10,7 +10,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -164,9 +163,6 @@ func (c *Client) loadFrame(dir ident.Ino, name string, bytes uint64, readIn time
 	}
 	ino, inode := reply.Entry.Ino, reply.Inode
 	if inode == nil {
-		if !level.StatAhead.Open(c.Level()) {
-			return
-		}
 		stat, err := call(ctx, c, fsop.Stat, ino.Shard(), &fsop.InodeRequest{Ino: ino, Ahead: true})
 		if err != nil {
 			return

@@ -7,7 +7,6 @@ import (
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 )
@@ -88,9 +87,7 @@ func (c *Client) cachedInode(ino ident.Ino) (*packedInode, Lease) {
 const errNotAhead = syscall.EINTR
 
 func (c *Client) fetchInode(ctx context.Context, req fsop.InodeRequest) (fsop.Inode, lease.Granted, error) {
-	if req.Holder = c.id; req.Ahead && !level.StatAhead.Open(c.Level()) {
-		return fsop.Inode{}, lease.Granted{}, errNotAhead
-	}
+	req.Holder = c.id
 	reply, granted, err := callLeased(ctx, c, fsop.Stat, req.Ino.Shard(), &req, func(r *fsop.StatReply) fsop.Grant { return r.Grant })
 	if req.Ahead && errors.Is(err, syscall.EAGAIN) {
 		err = errNotAhead

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -50,12 +49,8 @@ func (r *replacer) replace(ctx context.Context, own holder, pem []byte) error {
 	}
 	r.turn.Lock()
 	defer r.turn.Unlock()
-	offered, err := r.state.tryCluster(ctx, next)
-	if err != nil {
+	if err := r.state.tryCluster(ctx, next); err != nil {
 		return fmt.Errorf("trying the new credential: %w", err)
-	}
-	if err := level.ReplacedCredential.Check(offered); err != nil {
-		return err
 	}
 	if r.mark != "" {
 		if err := os.WriteFile(r.mark, nil, 0o600); err != nil {

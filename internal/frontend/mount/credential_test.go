@@ -14,7 +14,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
-	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 )
 
@@ -139,20 +138,10 @@ func TestACredentialIsReplacedUnderAKeeperOfThePreviousRelease(t *testing.T) {
 	b := a.mountedByProgram(t, cluster, installed, old)
 	checkLock := holdLock(t, a, b)
 	install(program)
-	wantRefusal(t, runProgram("remount", b.root, "--credential", next), "first run `shoal remount`")
 	must(t, runProgram("remount", b.root))
 	must(t, runProgram("remount", b.root, "--credential", next))
 	revokeFile(t, old)
 	install(previous)
-	wantRefusal(t, runProgram("remount", b.root), "read the mount's identity")
+	must(t, runProgram("remount", b.root))
 	checkLock()
-}
-
-func TestACredentialIsNotReplacedBeforeTheUpgradeIsFinalized(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
-	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Shards: 1, Level: level.Previous})
-	file := c.CredentialFile(creds.Client)
-	dir := filepath.Dir(folder{root: "any"}.mountedByProgram(t, c, program, file).root)
-	wantRefusal(t, runProgram("remount", dir, "--credential", file), "shoal upgrade finalize")
 }

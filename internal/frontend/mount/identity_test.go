@@ -13,7 +13,7 @@ func TestAMountWhoseKeeperIsTooOldIsNotTakenOver(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := state.tryCluster(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "unmount, and mount again") {
+	if err := state.tryCluster(t.Context(), nil); err == nil || !strings.Contains(err.Error(), "unmount, and mount again") {
 		t.Errorf("the trial gives %v", err)
 	}
 }

@@ -57,7 +57,7 @@ Scenarios:
 ` + catalogue(),
 		Example: `  shoal check chaos --duration 5m
   shoal check node-kill zone-cut --trials 20 --json
-  shoal check upgrade-night --from /opt/shoal-0.5.0/shoal
+  shoal check upgrade-night --from /opt/shoal-0.6.0/shoal
   shoal check watch --dir /tmp/demo
   shoal check watch --mount /mnt/a,/mnt/b --addr store1:7460 --credential client.pem`,
 		RunE: s.run,

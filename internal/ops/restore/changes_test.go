@@ -235,8 +235,9 @@ func backUpThroughFaults(c *churner, miscounts bool) {
 
 // A trap prepares a last backup. That may be refused, but after it and a prune the newest backup must be whole.
 type trap struct {
-	level level.Level
-	lay   func(s *site, vault bucket.Bucket)
+	// unchecked dates every backup from before level.CheckedBackups.
+	unchecked bool
+	lay       func(s *site, vault bucket.Bucket)
 	// under is a rule that is always left out.
 	under *rule.Rule
 }
@@ -268,7 +269,7 @@ var traps = map[*rule.Rule][]trap{
 		}},
 	},
 	restore.RuleNeededPacksAreListed: {{lay: miscountAfterABackup(false)}},
-	restore.RulePruneChecksOldLists:  {{lay: miscountAfterABackup(false), level: level.Previous, under: restore.RuleNeededPacksAreListed}},
+	restore.RulePruneChecksOldLists:  {{lay: miscountAfterABackup(false), unchecked: true, under: restore.RuleNeededPacksAreListed}},
 	namespace.RuleSelectAfterMark: {{lay: func(s *site, vault bucket.Bucket) {
 		first := s.snapshot("first")
 		s.sharePack()
@@ -303,10 +304,17 @@ func (p trap) spring(t *testing.T) (restoring error) {
 	if p.under != nil {
 		defer p.under.Omit()()
 	}
-	aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, Level: p.level, FlushAfter: 5 * time.Second}, func(s *site) {
+	aloneAtSite(t, simcluster.Options{Seed: 1, Shards: 1, FlushAfter: 5 * time.Second}, func(s *site) {
 		vault := s.NewBucket()
+		age := func() {
+			if p.unchecked {
+				s.ok(restore.SetLevelOfBackups(s.ctx, vault, level.CheckedBackups.Level-1))
+			}
+		}
 		p.lay(s, vault)
+		age()
 		if name, _, err := s.backUpRunning(s.ctx, restore.BackupOptions{Target: vault}); err == nil {
+			age()
 			must(restore.Prune(s.ctx, vault, 1, name))
 		} else if !isRefusal(err) {
 			s.Error(err)

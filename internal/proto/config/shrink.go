@@ -2,7 +2,6 @@ package config
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -47,7 +46,7 @@ func (c *Config) PrepareShrink() {
 			staying++
 		}
 	}
-	if 2*departing >= staying && level.PreparedShrink.Open(c.Level) {
+	if 2*departing >= staying {
 		c.Shrink.Began = c.Epoch
 		c.Enter(Preparing)
 	}

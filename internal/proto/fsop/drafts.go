@@ -29,7 +29,6 @@ type DraftsRequest struct {
 	// Finished are those of the Doubted that the Client has made and closed. A node of 0.5.0 ignores them, and keeps them barred.
 	Finished FileVersions `confine:"drop"`
 	// Spare is set for the word of a close that the Client will repeat unless it exits first. The reply says nothing.
-	// It needs level.Watching, since a node of 0.5.0 would take it for the close of later writes too.
 	Spare bool
 }
 

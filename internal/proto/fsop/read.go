@@ -42,7 +42,7 @@ type InodeRequest struct {
 	// Unless it grants KindAttr, only the attributes of KindAccess are sure to be current.
 	Walks bool
 	// Ahead says that no program has asked for the file. The owner then gives EAGAIN in place of recalling a write lease,
-	// whose holder would lose its writes if it were cut off just now. It needs level.StatAhead.
+	// whose holder would lose its writes if it were cut off just now.
 	Ahead bool
 	// ChangingAfter, unless it is zero, is the DataVersion after which the holder has sent a change that it has no answer to.
 	// Only LeaseSize heeds it.

@@ -18,7 +18,6 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/stall"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -139,9 +138,7 @@ func New(o Options) (*Service, error) {
 // Configure gives the journal a configuration, and never blocks. One that is not newer than the last is ignored.
 // The first must be at least as new as any that an earlier boot had, since what it does not name is deleted.
 func (s *Service) Configure(c *config.Config) {
-	if s.volume.KeepProof(); level.StampedSectors.Open(c.Level) {
-		s.volume.KeepStamps()
-	}
+	s.volume.KeepStamps()
 	next := &view{Config: c, nodes: make(map[ident.Volume]*config.Node, len(c.Nodes)), outnumbered: c.OutnumberedZones(), replaced: make(chan struct{})}
 	for i := range c.Nodes {
 		next.nodes[c.Nodes[i].Volume] = &c.Nodes[i]

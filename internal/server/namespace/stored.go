@@ -92,7 +92,7 @@ type inode struct {
 	Closer ident.Client
 	// OwnMark is set if it is known not to have its fsop.WhenReadOnly from a folder. A repair leaves that alone.
 	OwnMark bool
-	// Writers are the earlier Closers that have not finished the file, oldest first. It is empty below level.Watching.
+	// Writers are the earlier Closers that have not finished the file, oldest first. It is empty below level.EarlierWriters.
 	Writers []writer
 
 	// unraised is the DataVersion in the row from which a View has read the inode, or zero. It is not stored.

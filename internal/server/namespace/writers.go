@@ -28,7 +28,7 @@ func (node *inode) withoutWriters(drop func(writer) bool) []writer {
 }
 
 func (t *Txn) addWriter(node *inode, w writer) {
-	if level.Watching.Open(t.Level()) {
+	if level.EarlierWriters.Open(t.Level()) {
 		node.Writers = append(slices.Clip(node.Writers[max(0, len(node.Writers)+1-mostWriters):]), w)
 	}
 }

@@ -64,7 +64,7 @@ func (s *site) crashWhileFinalizing() {
 
 func TestATreeThatCrashedWhileFinalizingOpensWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := unpackTree(t, "testdata/0.5.0-crashed.zip")
+		s := unpackTree(t, "testdata/"+level.PreviousRelease+"-crashed.zip")
 		s.start(3)
 		s.plant("new")
 		listing := s.listing()
@@ -83,7 +83,7 @@ func TestATreeThatCrashedWhileFinalizingOpensWhole(t *testing.T) {
 
 func TestATreeStaysAtThePreviousLevelUntilItIsFinalized(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := unpackTree(t, "testdata/0.5.0-stopped.zip")
+		s := unpackTree(t, "testdata/"+level.PreviousRelease+"-stopped.zip")
 		s.start(3)
 		s.plant("new")
 		s.stop()
@@ -103,7 +103,7 @@ func TestATreeStaysAtThePreviousLevelUntilItIsFinalized(t *testing.T) {
 func TestASalvageWithNoConfigurationKeepsTheLevel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, want := range []level.Level{level.Previous, level.Current} {
-			s := unpackTree(t, "testdata/0.5.0-stopped.zip")
+			s := unpackTree(t, "testdata/"+level.PreviousRelease+"-stopped.zip")
 			if s.start(3); want == level.Current {
 				s.finalize()
 			}
@@ -125,7 +125,7 @@ func TestASalvageWithNoConfigurationKeepsTheLevel(t *testing.T) {
 // A node that has yet to hear of the level is staged by taking the level out of the configuration of a stopped tree.
 func TestAShardKeepsItsLevelOnNodesThatHaveNotHeardOfIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := unpackTree(t, "testdata/0.5.0-stopped.zip")
+		s := unpackTree(t, "testdata/"+level.PreviousRelease+"-stopped.zip")
 		s.start(3)
 		s.finalize()
 		s.stop()

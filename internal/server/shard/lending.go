@@ -9,7 +9,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -56,9 +55,6 @@ type lender struct {
 	node  config.Node
 }
 
-// lends reports whether the node's release does.
-func (l lender) lends() bool { return level.LentBlocks.Open(l.node.Knows) }
-
 // copyHot copies as many of the shard's hot blocks as this node will have memory for, and returns the shard's manifest.
 func (l lender) copyHot(ctx context.Context) (manifest []byte, _ error) {
 	h := l.host
@@ -101,9 +97,6 @@ func (l lender) onDemand() tier.Lender {
 
 // takeOn has the shard borrow from the node, and copies its hot blocks unless the node is in a hurry to be rid of it.
 func (l lender) takeOn(ctx context.Context) error {
-	if !l.lends() {
-		return nil
-	}
 	l.host.Tier.BorrowFrom(l.shard, l.onDemand())
 	if _, due := l.host.pace.timeLeft(); due || !l.node.InService() {
 		return nil

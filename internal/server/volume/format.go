@@ -20,7 +20,7 @@ import (
 const (
 	// Version 2 has the layout of 1. It keeps the volume from the releases that would replay it into a restored backup.
 	lifeVersion = 2
-	// Version 3 adds the proof file. A folder gets it only from KeepProof.
+	// Version 3 adds the proof file.
 	proofVersion = 3
 	// Version 4 may have files with stamps, which stamp.go describes. A folder gets it only from KeepStamps.
 	stampVersion  = 4

@@ -56,9 +56,6 @@ func (p *prover) follow() {
 // names reports whether the stored proof counts a file that is in use. The caller holds Volume.mu.
 func (p *prover) names(file *logFile) bool { return file.firstOwed != 0 && file.firstOwed <= p.proven }
 
-// KeepProof gives the folder a proof file, and the version that promises one. It does not wait.
-func (v *Volume) KeepProof() { v.raise(proofVersion) }
-
 func (v *Volume) raise(version uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

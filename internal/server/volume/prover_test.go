@@ -221,3 +221,6 @@ func TestAFileThatCannotBeLabelledFreeIsNoLoss(t *testing.T) {
 		}
 	})
 }
+
+// KeepProof gives the folder a proof file and no stamps, as release 0.5.0 left it. It does not wait.
+func (v *Volume) KeepProof() { v.raise(proofVersion) }

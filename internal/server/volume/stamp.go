@@ -106,7 +106,7 @@ func (l layout) stamp(out []byte, address, unit int64, parts ...[]byte) []byte {
 	return out
 }
 
-// KeepStamps is KeepProof, and has the folder's later files stamped. No earlier release can then open it. It does not wait.
+// KeepStamps gives the folder a proof file, and has its later files stamped. It does not wait.
 func (v *Volume) KeepStamps() { v.raise(stampVersion) }
 
 // lacksStamps reports whether the active file is worth leaving for a stamped one before it is full. The caller holds mu.

@@ -12,7 +12,7 @@ import (
 )
 
 // released has the commit of each earlier release that this one runs beside.
-var released = map[level.Level]string{level.Previous: "8371325a"}
+var released = map[level.Level]string{level.Previous: "9fe1c195"}
 
 // ReleasedBinary builds the release of a level from the repository's history, and returns its path. It skips the test in a
 // copy of the source that lacks that history.

@@ -114,7 +114,7 @@ func oldCommandFetches(t *testing.T) (fetched bool) {
 			w.check(err)
 			defer raw.Close()
 			conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{w.Credential(creds.Admin).Certificate()}})
-			_, err = io.WriteString(conn, "shoal\x05\x00\x00\x00\x00")
+			_, err = conn.Write(append([]byte("shoal"), byte(level.Previous), 0, 0, 0, 0))
 			w.check(err)
 			greeting := w.read(conn, 10)
 			w.read(conn, int(binary.LittleEndian.Uint16(greeting[8:])))

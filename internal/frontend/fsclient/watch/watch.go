@@ -14,7 +14,6 @@ import (
 	"path"
 	"strings"
 
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -75,9 +74,6 @@ func Events(ctx context.Context, client *fsclient.Client, o Options) iter.Seq2[E
 }
 
 func run(ctx context.Context, client *fsclient.Client, o Options, yield func(Event, error) bool) error {
-	if err := level.Watching.Check(client.Level()); err != nil {
-		return err
-	}
 	m := &model{Options: o, way: strings.FieldsFunc(o.Path, func(r rune) bool { return r == '/' }), shards: newShards()}
 	m.begin(client.Facts().Root)
 	calls, stop := startCalls(ctx, client, m)

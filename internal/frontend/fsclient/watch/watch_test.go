@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/client"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient/watch"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -276,15 +275,5 @@ func TestAWatchEndsWithItsContextOrItsClient(t *testing.T) {
 		cancelled.expect("watch /: " + context.Canceled.Error())
 		check(f.watcher.Close())
 		closed.expect("ready /", "watch /: "+fs.ErrClosed.Error())
-	})
-}
-
-func TestWatchingWaitsForTheUpgrade(t *testing.T) {
-	withFarm(t, simcluster.Options{Level: level.Previous}, func(f *farm) {
-		if got := f.watch(f.watcher, "/show", client.WatchOptions{}).within(time.Second); len(got) != 1 || !strings.Contains(got[0], "shoal upgrade finalize") {
-			t.Errorf("got %q", got)
-		}
-		check(f.Finalize(f.ctx))
-		f.watch(f.watcher, "/show", client.WatchOptions{}).expect("ready /show")
 	})
 }
