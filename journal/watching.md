@@ -33,6 +33,22 @@ Our first version went on reporting the known files of a folder that the user co
 
 A `close` is only as good as the writer's word. That can [end with its process](bugs/F52-a-close-that-nobody-tells-of.md). At first it covered [only one writer](bugs/F51-a-close-while-another-worker-writes.md).
 
+## Confirming the way
+
+A folder's contents, its mode and its name can be on three shards. So [an answer can be newer](bugs/E203-a-watcher-shows-names-behind-a-closed-folder.md) than what is known of the way to it.
+
+| Option | Verdict |
+| --- | --- |
+| Delay the reports by a fixed time | A pause or a failover outlasts any delay. Not built. |
+| Hold the reports, and undo the model if a way proves closed | Each kind of event would need its inverse. Not built. |
+| Look each folder on the way up | It needs no new field, but costs two calls for each folder, and a first reading has 50,000. Not built. |
+| Ask the ancestors' shards for their notes | A change can be acknowledged while its shard still has it as an intent or an early record, and so has no note yet. This is what happens with a node of 0.6.0. |
+| **Hold the answers, and name the folders on the way in the next request to each of their shards** | Chosen. The owner waits for intents and early records on just those modes and names. |
+
+Whatever closes a way counts at once, and whatever would show something waits. A held name that has gone again is never shown, since it may have come and gone behind a folder that is open again.
+The folders on a way are confirmed side by side and not in one step. So one that is closed and opened again within those few round trips can go unseen, with a name that lasted only as long.
+Every way begins on the root's shard, so a watcher asks a shard for confirmations at most 20 times a second, except before `ready`.
+
 ## Why a killed job's frame gets `close`
 
 Commits 0b8cfda4 and f3110b63 withheld it. The mount looked at the fate of the process that had made the last write, as that closed the file. The word of the close then left a mark in the inode, which the next writer dropped.

@@ -34,7 +34,7 @@ const (
 
 // unchecked are the fields in which a vendor may name any inode without being refused. Each is either dropped, or concerns
 // only what the sender itself holds or expects.
-var unchecked = strings.Fields("Surrendered Wrote Only Replaces Open Making Locked Doubted Finished Reads Beside Follow Unfollow Unwanted")
+var unchecked = strings.Fields("Surrendered Wrote Only Replaces Open Making Locked Doubted Finished Reads Beside Follow Unfollow Confirm Unwanted")
 
 func noError[T any](value T, err error) T {
 	if err != nil {

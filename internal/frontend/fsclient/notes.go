@@ -25,21 +25,19 @@ func (n Notes) Take(ctx context.Context, req fsop.WatchRequest) (*fsop.WatchRepl
 	return call(ctx, n.client, fsop.Watch, req.Shard, &req)
 }
 
-// Await returns once Take has something to tell.
-func (n Notes) Await(ctx context.Context, shard ident.Shard, token uint64) error {
+// Await reports whether Take has something to tell. It waits some seconds for that.
+func (n Notes) Await(ctx context.Context, shard ident.Shard, token uint64) (due bool, _ error) {
 	c := n.client
 	cursor := &fsop.WatchCursor{Client: c.id, Number: n.number, Shard: shard, Token: token}
-	for due := false; !due; {
-		err := c.router.Do(ctx, shard, func(ctx context.Context, addr string) error { // A trace would count it among the slow calls.
-			reply, _, err := fsop.AwaitWatch.Call(ctx, c.wire, addr, cursor)
-			due = err == nil && reply.Due
-			return err
-		})
-		if err != nil {
-			return c.errno(ctx, err)
-		}
+	err := c.router.Do(ctx, shard, func(ctx context.Context, addr string) error { // A trace would count it among the slow calls.
+		reply, _, err := fsop.AwaitWatch.Call(ctx, c.wire, addr, cursor)
+		due = err == nil && reply.Due
+		return err
+	})
+	if err != nil {
+		return false, c.errno(ctx, err)
 	}
-	return nil
+	return due, nil
 }
 
 // List returns a folder's entries, without their inodes. It stops once it has more than most.

@@ -63,7 +63,7 @@ type Walk struct {
 	reporting sync.Mutex
 }
 
-// Run goes through a path and all below it, as far as the user may. It follows no symbolic link.
+// Run goes through a path and all below it, as far as the user may. It follows no symbolic link, and enters no job's hidden tree.
 func (w *Walk) Run(ctx context.Context, client *fsclient.Client, user fsop.User, at string) error {
 	found, snapshot, err := trees.NewJob(client, user).Find(ctx, at)
 	if err != nil {
@@ -156,6 +156,7 @@ func (w *Walk) visit(ctx context.Context, dir *Entry, entries []fsop.DirEntry) {
 	mine := w.Share.Has(dir.Path)
 	for i := range entries {
 		switch e := &entries[i]; {
+		case fsop.IsPrivateName(e.Name):
 		case e.Type == syscall.S_IFDIR:
 			others = append(others, dir.child(e))
 		case !mine || !w.count(e.Name, e.Type):

@@ -232,3 +232,19 @@ func TestAListingInPartsHasEachNameOnceAndInOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobsHiddenTreeIsPassedOver(t *testing.T) {
+	withShow(t, func(s *show) {
+		const hidden = "/show/" + fsop.PrivatePrefix + "0123456789abcdef-0123456789abcdef"
+		s.create("/show/"+fsop.PrivatePrefix+"42", syscall.S_IFREG)
+		s.create(hidden, syscall.S_IFDIR)
+		s.create(hidden+"/frame", syscall.S_IFREG)
+		whole, inside := newOutcome(), newOutcome()
+		check(s.newWalk(whole, nil).Run(s.ctx, s.walker, root, "/show"))
+		check(s.newWalk(inside, nil).Run(s.ctx, s.walker, root, hidden))
+		maps.DeleteFunc(s.made, func(at string, _ ident.Ino) bool { return inside.found[at] != 0 })
+		if s.wantAll(whole); len(inside.found) != 2 {
+			t.Errorf("a walk of the hidden tree itself finds %v", inside.found)
+		}
+	})
+}

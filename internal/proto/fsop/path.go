@@ -16,7 +16,10 @@ const PrivatePrefix = ".shoal-job-"
 var privateName = regexp.MustCompile("^" + regexp.QuoteMeta(PrivatePrefix) + "[0-9a-f]{16}-[0-9a-f]{16}(-failed)*$")
 
 // IsPrivateName reports whether a name is such a one. Those that only begin in the same way are users'.
-func IsPrivateName(name string) bool { return privateName.MatchString(name) }
+// Whatever reports or copies a tree passes such a name over, unless it was given a path that leads there.
+func IsPrivateName(name string) bool {
+	return strings.HasPrefix(name, PrivatePrefix) && privateName.MatchString(name)
+}
 
 // Resolve returns the entry at a path that an operator has given, from the tree's root. It follows no symbolic link.
 func Resolve(name string, lookup func(*LookupRequest) (*LookupReply, error)) (Entry, error) {

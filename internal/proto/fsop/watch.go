@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple WatchCursor WatchRequest WatchReply Watched
+//msgp:vartuple WatchCursor WatchRequest WatchReply Watched Place
 //msgp:limit arrays:4096
 
 // A watch is a set of a shard's inodes, of which the owner notes in its memory which have changed, and which names in them.
@@ -40,6 +40,15 @@ type WatchRequest struct {
 	Follow   []ident.Ino `confine:"drop"`
 	Unfollow []ident.Ino `confine:"own"`
 	End      bool
+	// Confirm has folders and names of which the reply tells in any case, with every change that has been acknowledged.
+	// A node of 0.6.0 ignores it, and its notes then stand in.
+	Confirm []Place `confine:"drop"`
+}
+
+// Place is a name in a folder, or without a name the folder.
+type Place struct {
+	Dir  ident.Ino
+	Name string
 }
 
 // WatchReply has the present state of what was added or noted. Whatever changes later is noted again.

@@ -13,6 +13,63 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dir")
+		return
+	}
+	o = msgp.AppendString(o, z.Name)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Dir.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Place) Msgsize() (s int) {
+	s = 1 + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *WatchCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -230,8 +287,8 @@ func (z *WatchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.WatchCursor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "WatchCursor")
@@ -259,6 +316,17 @@ func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.End)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Confirm)))
+	for za0003 := range z.Confirm {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Confirm[za0003].Dir.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirm", za0003, "Dir")
+			return
+		}
+		o = msgp.AppendString(o, z.Confirm[za0003].Name)
+	}
 	return
 }
 
@@ -345,6 +413,57 @@ func (z *WatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirm")
+			return
+		}
+		if zb0004 > zac3af093limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Confirm) >= int(zb0004) {
+			z.Confirm = (z.Confirm)[:zb0004]
+		} else {
+			z.Confirm = make([]Place, zb0004)
+		}
+		for za0003 := range z.Confirm {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confirm", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Confirm[za0003].Dir.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Confirm", za0003, "Dir")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Confirm[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Confirm", za0003, "Name")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,7 +486,10 @@ func (z *WatchRequest) Msgsize() (s int) {
 	for za0002 := range z.Unfollow {
 		s += z.Unfollow[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Confirm {
+		s += 1 + z.Confirm[za0003].Dir.Msgsize() + msgp.StringPrefixSize + len(z.Confirm[za0003].Name)
+	}
 	return
 }
 

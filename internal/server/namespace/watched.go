@@ -36,3 +36,18 @@ func (v View) WatchedName(dir ident.Ino, name string) (fsop.Entry, error) {
 	entry, _, err := get[fsop.Entry](v.Map, entryKey(dir, name))
 	return entry, err
 }
+
+// AwaitPlaces fails while an intent or an early record may change who can enter some folders, or some names in them.
+// The maker of such a change may already know that it is made.
+func (v View) AwaitPlaces(places []fsop.Place) error {
+	for _, p := range places {
+		key := fsop.AccessKey(p.Dir)
+		if p.Name != "" {
+			key = fsop.NameKey(p.Dir, p.Name)
+		}
+		if err := v.unheld(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -215,7 +215,9 @@ func (o notifier) advance(req *fsop.WatchRequest) (token uint64, notes []note, _
 }
 
 func (o notifier) watch(ctx context.Context, req *fsop.WatchRequest) (*fsop.WatchReply, error) {
-	if max(len(req.Follow), len(req.Unfollow)) > fsop.MaxWatchPage || slices.ContainsFunc(req.Follow, func(ino ident.Ino) bool { return ino == 0 || ino.Shard() != o.id }) {
+	isForeign := func(ino ident.Ino) bool { return ino == 0 || ino.Shard() != o.id }
+	if max(len(req.Follow), len(req.Unfollow), len(req.Confirm)) > fsop.MaxWatchPage || slices.ContainsFunc(req.Follow, isForeign) ||
+		slices.ContainsFunc(req.Confirm, func(p fsop.Place) bool { return isForeign(p.Dir) }) {
 		return nil, wire.Errorf(wire.Invalid, "a watch takes up to %d inodes at once, all of its own shard", fsop.MaxWatchPage)
 	}
 	token, notes, err := o.advance(req)
@@ -223,7 +225,13 @@ func (o notifier) watch(ctx context.Context, req *fsop.WatchRequest) (*fsop.Watc
 		return nil, err
 	}
 	reply := &fsop.WatchReply{Token: token, More: len(notes)-len(req.Follow) == fsop.MaxWatchPage}
+	for _, p := range req.Confirm {
+		notes = append(notes, note{p.Dir, p.Name})
+	}
 	return reply, o.commits.Glance(ctx, func(v commit.View) error {
+		if err := v.AwaitPlaces(req.Confirm); err != nil {
+			return err
+		}
 		reply.Inodes, reply.Names = nil, nil
 		return tier.Together(len(notes), func(i int) error {
 			n := notes[i]

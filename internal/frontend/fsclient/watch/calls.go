@@ -19,6 +19,8 @@ import (
 const (
 	// gatherFor lets a busy shard's notes gather, so that it is asked some ten times a second however much changes.
 	gatherFor = 100 * time.Millisecond
+	// A shard that only confirms ways rests for so long between requests, since every watcher's way begins on the same one.
+	restFor = 50 * time.Millisecond
 	// A shard has up to listingsOfShard in flight. Once listingsAtOnce are, further ones wait.
 	listingsOfShard, listingsAtOnce = 16, 128
 	// endWithin is how long the owners are told that the watch is over. They forget it anyway.
@@ -56,8 +58,11 @@ func startCalls(ctx context.Context, client *fsclient.Client, m *model) (_ *call
 func (c *calls) step() error {
 	for s := range c.shards.stirred {
 		delete(c.shards.stirred, s)
-		switch tell := s.due || len(s.toTell)+len(s.backlog) > 0; {
+		confirm := len(s.toConfirm) > 0
+		switch tell := s.due || len(s.toTell)+len(s.backlog) > 0 || confirm && c.unsettled > 0; {
 		case s.taking || s.listing:
+		case confirm && !s.resting:
+			c.take(s)
 		case len(s.toList) > 0:
 			c.list(s)
 		case tell && (s.token != 0 || len(s.followed) > 0):
@@ -83,6 +88,7 @@ func (c *calls) start(s *shard, flag *bool, call func() error, answer func()) {
 		select {
 		case c.answers <- func() error {
 			if *flag, c.shards.stirred[s] = false, true; err == nil {
+				c.now++
 				answer()
 			}
 			return err
@@ -94,7 +100,11 @@ func (c *calls) start(s *shard, flag *bool, call func() error, answer func()) {
 
 func (c *calls) take(s *shard) {
 	var reply *fsop.WatchReply
-	req := s.takeRequest()
+	sent := c.now
+	req, facts := s.takeRequest()
+	if len(facts) > 0 && len(s.toConfirm) == 0 && !s.resting {
+		c.start(s, &s.resting, func() error { _ = clock.Sleep(c.ctx, restFor); return nil }, func() {})
+	}
 	c.start(s, &s.taking, func() (err error) {
 		if reply, err = c.notes.Take(c.ctx, req); errors.Is(err, syscall.ENOSPC) {
 			err = fmt.Errorf("%w: a node has no room for more watched files, so end other watchers or choose a smaller part of the tree", ErrTooMany)
@@ -102,18 +112,25 @@ func (c *calls) take(s *shard) {
 		return err
 	}, func() {
 		if s.token, s.due = reply.Token, s.due || reply.More; s.token == 0 {
-			s.beginAgain()
+			s.beginAgain(facts)
 		} else {
-			c.setNoted(s, req.Follow, reply)
+			c.takeNotes(s, req.Follow, reply)
+			c.confirm(s, facts, sent)
 		}
 	})
 }
 
 func (c *calls) await(s *shard) {
 	token := s.token
+	// Nothing is noted of a project's top when it goes, but the next request then fails.
+	patient := s.id != c.root.Ino.Shard()
 	c.start(s, &s.awaiting, func() error {
 		_ = clock.Sleep(c.ctx, gatherFor) // Await sees the end.
-		return c.notes.Await(c.ctx, s.id, token)
+		for {
+			if due, err := c.notes.Await(c.ctx, s.id, token); due || err != nil || !patient {
+				return err
+			}
+		}
 	}, func() { s.due = true })
 }
 
@@ -144,7 +161,7 @@ func (c *calls) list(s *shard) {
 			if l.vanished || !l.dir.isOpen() {
 				c.settle(l.dir)
 			} else {
-				c.setListing(l.dir, l.entries)
+				c.takeListing(l.dir, l.entries)
 			}
 		}
 	})

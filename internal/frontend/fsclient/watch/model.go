@@ -2,15 +2,15 @@ package watch
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
+
+// mostPathsOfEach bounds the entries, as a multiple of the limit on names. That leaves room for the two ends of renames.
+const mostPathsOfEach = 2
 
 // model is the tree as its reports describe it. It does no I/O: it leaves work in its shards, and is told the answers.
 type model struct {
@@ -19,8 +19,11 @@ type model struct {
 	way    []string
 	root   *entry
 	shards shards
+	now    moment
 
-	folders, names int
+	// paths counts each inode's entries at and below the top, and entries all of those. folders counts the inodes that are listed.
+	paths            map[ident.Ino]int32
+	entries, folders int
 	// unsettled counts the entries that are original and have not been read yet.
 	unsettled int
 	reports   []report
@@ -30,17 +33,26 @@ type model struct {
 // entry is one path. An inode has several if it has hard links, or is seen at its new place before it is missed at its old one.
 type entry struct {
 	fsop.Entry
-	parent   *entry
-	name     string
-	children map[string]*entry // It is nil unless this is a folder whose names are followed.
-	written  ident.Pos
-	depth    int32
+	parent  *entry
+	name    string
+	*folder // It is nil unless this is a folder whose names are followed.
+	written ident.Pos
+	depth   int32
 	// original is set, until its first reading, for what was there at the start.
 	original, gone bool
+	// left is set once the name has been seen to stand for something else, until the entry is removed.
+	left bool
 	// A file is described from its first reading on.
 	described, unfinished bool
 	// A folder is listed once the notes suffice to keep its children current. Nothing changes below one that is barred to the user.
 	listed, barred bool
+}
+
+type folder struct {
+	children map[string]*entry
+	// held has the readings that wait for their way to be confirmed, oldest first.
+	held                          []*reading
+	modeConfirmed, placeConfirmed moment
 }
 
 type report struct {
@@ -57,7 +69,9 @@ func (e *entry) path() string {
 }
 
 // isOpen reports whether a folder is still in the model, and the user may see into it. The root's parent is open.
-func (e *entry) isOpen() bool { return e == nil || !e.gone && !e.barred && e.parent.isOpen() }
+func (e *entry) isOpen() bool {
+	return e == nil || !e.gone && !e.left && !e.barred && e.parent.isOpen()
+}
 
 // onlyName returns the one name that matters in a folder above the top, and for any other entry "".
 func (m *model) onlyName(e *entry) string {
@@ -67,8 +81,14 @@ func (m *model) onlyName(e *entry) string {
 	return ""
 }
 
+// matters reports whether a name in a folder is followed. A job's hidden tree is not, unless the watch's own path leads into it.
+func (m *model) matters(dir *entry, name string) bool {
+	only := m.onlyName(dir)
+	return name == only || only == "" && !fsop.IsPrivateName(name)
+}
+
 func (m *model) isFollowed(e *entry) bool {
-	return e.children != nil || e.Type == syscall.S_IFREG && m.onlyName(e) == ""
+	return e.folder != nil || e.Type == syscall.S_IFREG && m.onlyName(e) == ""
 }
 
 func (m *model) report(op Op, e *entry) {
@@ -84,6 +104,7 @@ func (m *model) takeReports() []report {
 }
 
 func (m *model) begin(root ident.Ino) {
+	m.paths = map[ident.Ino]int32{}
 	m.root = &entry{Entry: fsop.Entry{Ino: root, Type: syscall.S_IFDIR}, original: true}
 	m.add(m.root)
 }
@@ -98,7 +119,7 @@ func (m *model) top() (*entry, error) {
 			return nil, syscall.EACCES
 		case m.onlyName(e) == "":
 			return e, nil
-		case e.children == nil:
+		case e.folder == nil:
 			return nil, syscall.ENOTDIR
 		}
 	}
@@ -106,7 +127,7 @@ func (m *model) top() (*entry, error) {
 
 func (m *model) add(e *entry) {
 	if e.Type == syscall.S_IFDIR && (m.Recursive || int(e.depth) <= len(m.way)) {
-		e.children = map[string]*entry{}
+		e.folder = &folder{children: map[string]*entry{}}
 	}
 	m.count(e, 1)
 	if m.report(Create, e); !m.isFollowed(e) {
@@ -118,18 +139,24 @@ func (m *model) add(e *entry) {
 	}
 }
 
+// count goes by inodes, so that a rename adds nothing, whichever of its ends is seen first.
 func (m *model) count(e *entry, by int) {
 	if m.onlyName(e) != "" {
 		return
 	}
-	if m.names += by; e.children != nil {
+	before := m.paths[e.Ino]
+	after := before + int32(by)
+	if m.entries, m.paths[e.Ino] = m.entries+by, after; after == 0 {
+		delete(m.paths, e.Ino)
+	}
+	if e.folder != nil && min(before, after) == 0 {
 		m.folders += by
 	}
 	switch {
 	case m.failure != nil:
 	case m.folders > m.MostFolders:
 		m.failure = fmt.Errorf("%w: one watcher follows up to %d folders, so choose a smaller part of the tree", ErrTooMany, m.MostFolders)
-	case m.names > m.MostNames:
+	case len(m.paths) > m.MostNames || m.entries > mostPathsOfEach*m.MostNames:
 		m.failure = fmt.Errorf("%w: one watcher follows up to %d names, so choose a smaller part of the tree", ErrTooMany, m.MostNames)
 	}
 }
@@ -144,8 +171,11 @@ func (m *model) settle(e *entry) {
 
 // remove reports what is in a folder before the folder.
 func (m *model) remove(e *entry) {
-	for _, child := range e.children {
-		m.remove(child)
+	if e.folder != nil {
+		m.dropHeld(e)
+		for _, child := range e.children {
+			m.remove(child)
+		}
 	}
 	m.settle(e)
 	m.report(Remove, e)
@@ -159,7 +189,7 @@ func (m *model) remove(e *entry) {
 // setName takes what a name stands for now, which may be nothing.
 func (m *model) setName(dir *entry, name string, now fsop.Entry) {
 	old := dir.children[name]
-	if only := m.onlyName(dir); only != "" && name != only || old != nil && old.Entry == now {
+	if old != nil && old.Entry == now && !old.left {
 		return
 	} else if old != nil {
 		m.remove(old)
@@ -167,61 +197,6 @@ func (m *model) setName(dir *entry, name string, now fsop.Entry) {
 	if now.Ino != 0 && m.failure == nil {
 		dir.children[name] = &entry{Entry: now, parent: dir, name: name, depth: dir.depth + 1, original: dir.original}
 		m.add(dir.children[name])
-	}
-}
-
-// setListing takes all of a folder's names that matter. Removals come first, so that a rename reads as it happened.
-func (m *model) setListing(dir *entry, listing []fsop.DirEntry) {
-	if len(dir.children) > 0 {
-		present := make(map[string]bool, len(listing))
-		for _, line := range listing {
-			present[line.Name] = true
-		}
-		for name, child := range dir.children {
-			if !present[name] {
-				m.remove(child)
-			}
-		}
-	}
-	for _, line := range listing {
-		m.setName(dir, line.Name, line.Entry)
-	}
-	dir.listed = true
-	m.settle(dir)
-}
-
-// setNoted takes an owner's reply to a request that has added some inodes.
-func (m *model) setNoted(s *shard, added []ident.Ino, reply *fsop.WatchReply) {
-	absent := make(map[ident.Ino]bool, len(added))
-	for _, ino := range added {
-		absent[ino] = true
-	}
-	for i := range reply.Inodes {
-		state := &reply.Inodes[i]
-		delete(absent, state.Ino)
-		for _, e := range s.followed[state.Ino] {
-			switch {
-			case !e.parent.isOpen():
-				m.settle(e)
-			case state.Folder != nil:
-				m.setFolder(s, e, state.Folder)
-			default:
-				m.setFile(e, state)
-			}
-		}
-	}
-	for ino := range absent { // It has gone, is still being born, or is in another project.
-		for _, e := range s.followed[ino] {
-			m.settle(e)
-		}
-	}
-	slices.SortStableFunc(reply.Names, func(a, b fsop.Named) int { return int(min(a.Ino, 1)) - int(min(b.Ino, 1)) })
-	for _, named := range reply.Names {
-		for _, dir := range slices.Clone(s.followed[named.Dir]) {
-			if dir.listed && dir.isOpen() {
-				m.setName(dir, named.Name, named.Entry)
-			}
-		}
 	}
 }
 
@@ -236,34 +211,4 @@ func (m *model) setFile(e *entry, now *fsop.Watched) {
 	}
 	e.described, e.written, e.unfinished = true, now.Written, now.Unfinished
 	m.settle(e)
-}
-
-func (m *model) setFolder(s *shard, e *entry, now *fsop.Attr) {
-	needs := uint32(unix.X_OK)
-	if m.onlyName(e) == "" {
-		needs |= unix.R_OK
-	}
-	barred := !m.User.May(now, needs)
-	if barred && !e.barred {
-		m.reports = append(m.reports, report{Event{Path: e.path()}, syscall.EACCES})
-	}
-	if e.barred && !barred {
-		m.readAgain(e)
-	}
-	if e.barred = barred; barred {
-		m.settle(e)
-	} else if !e.listed {
-		s.toList[e] = true
-	}
-}
-
-// readAgain makes up for the notes that were passed over in and below a barred folder.
-func (m *model) readAgain(dir *entry) {
-	dir.listed = false
-	for _, e := range dir.children {
-		if m.isFollowed(e) {
-			m.shards.add(e.Ino)
-			m.readAgain(e)
-		}
-	}
 }

@@ -22,10 +22,15 @@ type shard struct {
 	// backlog has finished files that are to be added again. They are the least likely to have changed, so they go last.
 	backlog []ident.Ino
 	toList  map[*entry]bool
+	// toConfirm has the facts that the next request is to cover. waiting has the folders whose readings may wait for this shard.
+	toConfirm map[fact]bool
+	waiting   map[*entry]bool
 	// due is set while the owner may have notes.
 	due bool
 	// These are set while such a call is in flight.
 	taking, listing, awaiting bool
+	// resting is set for a while after a request that has confirmed something.
+	resting bool
 }
 
 type shards struct {
@@ -42,6 +47,7 @@ func (all shards) add(ino ident.Ino) *shard {
 	s := all.byID[id]
 	if s == nil {
 		s = &shard{id: id, followed: map[ident.Ino][]*entry{}, toTell: map[ident.Ino]bool{}, toList: map[*entry]bool{}}
+		s.toConfirm, s.waiting = map[fact]bool{}, map[*entry]bool{}
 		all.byID[id] = s
 	}
 	s.toTell[ino], all.stirred[s] = true, true
@@ -62,9 +68,9 @@ func (all shards) unfollow(e *entry) {
 	}
 }
 
-// takeRequest returns the next page of what the owner is to be told.
-func (s *shard) takeRequest() fsop.WatchRequest {
-	req := fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: s.id, Token: s.token}, End: len(s.followed) == 0}
+// takeRequest returns the next page of what the owner is to be told, and the facts that its answer will confirm.
+func (s *shard) takeRequest() (req fsop.WatchRequest, facts []fact) {
+	req = fsop.WatchRequest{WatchCursor: fsop.WatchCursor{Shard: s.id, Token: s.token}, End: len(s.followed) == 0}
 	for ino := range s.toTell {
 		if len(req.Follow)+len(req.Unfollow) == fsop.MaxWatchPage {
 			break
@@ -80,12 +86,23 @@ func (s *shard) takeRequest() fsop.WatchRequest {
 			req.Follow = append(req.Follow, ino)
 		}
 	}
+	for f := range s.toConfirm {
+		if len(facts) == fsop.MaxWatchPage {
+			break
+		}
+		if delete(s.toConfirm, f); !f.folder.gone {
+			facts, req.Confirm = append(facts, f), append(req.Confirm, f.subject())
+		}
+	}
 	s.due = false
-	return req
+	return req, facts
 }
 
-// beginAgain has everything added and read afresh.
-func (s *shard) beginAgain() {
+// beginAgain has everything added and read afresh, with the facts that the last request has not confirmed.
+func (s *shard) beginAgain(facts []fact) {
+	for _, f := range facts {
+		s.toConfirm[f] = true
+	}
 	s.token, s.due, s.backlog, s.toTell, s.toList = 0, false, nil, map[ident.Ino]bool{}, map[*entry]bool{}
 	for ino, entries := range s.followed {
 		if entries[0].described && !entries[0].unfinished {
