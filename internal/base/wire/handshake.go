@@ -107,6 +107,7 @@ func readGreeting(r io.Reader, lowest, highest level.Level) (level.Level, string
 // greetServer establishes l over conn. It gives an *Error if trying again would not help.
 func (c *Client) greetServer(l *clientConn, conn net.Conn, version level.Level, preamble string, reassured func()) error {
 	l.socket, l.flow = newSocket(conn), &c.flow
+	l.socket.calling = true
 	l.socket.reassured = reassured
 	l.tls = tls.Client(l.socket, c.resuming(l.addr))
 	if err := l.tls.Handshake(); err != nil {

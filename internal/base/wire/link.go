@@ -26,6 +26,10 @@ type link struct {
 	onSilence func()
 	// onReassurance, if set, is called without mu when the peer says that a call waits its turn.
 	onReassurance func()
+	// onCrawl, if set, is called without mu when the peer says that it is receiving frames which were queued long ago.
+	onCrawl func()
+	// isBehind, if set, reports whether the frame that is arriving was queued long ago.
+	isBehind func() bool
 	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
 	stamp     func() clock.Instant
 	noteStamp func(header)

@@ -18,9 +18,11 @@ func (l *link) receive(handle func(header) error) error {
 		case h.kind == framePong && h.call == queuedCall && l.onReassurance != nil:
 			l.onReassurance()
 		case h.kind == framePong:
-			l.ponged.Store(true)
+			if l.ponged.Store(true); h.call == behindCall && l.onCrawl != nil {
+				l.onCrawl()
+			}
 		case h.kind == framePing:
-			l.pong()
+			l.pong(0)
 		default:
 			err = handle(h)
 		}
@@ -72,26 +74,32 @@ func (l *link) read(p []byte) error {
 	return nil
 }
 
-// acknowledge shows life during a long transfer, behind which the peer's pings are stuck.
+// acknowledge shows life during a long transfer, behind which the peer's pings are stuck. It does so sooner if that is slow.
 func (l *link) acknowledge(received int) {
-	if l.unacknowledged += received; l.unacknowledged < 4*recordSize {
+	if l.unacknowledged += received; l.unacknowledged < recordSize {
+		return
+	}
+	var call callID
+	if l.isBehind != nil && l.isBehind() {
+		call = behindCall
+	} else if l.unacknowledged < 4*recordSize {
 		return
 	}
 	l.unacknowledged = 0
 	if time.Since(l.acknowledgedAt) >= watchTick {
 		l.acknowledgedAt = time.Now()
-		l.pong()
+		l.pong(call)
 	}
 }
 
 // pong adds nothing while an earlier one is still queued.
-func (l *link) pong() {
+func (l *link) pong(call callID) {
 	l.mu.Lock()
 	if l.sealedBytes.Load() < l.lastPong {
 		l.mu.Unlock()
 		return
 	}
-	l.lastPong = l.sendAndUnlock(header{kind: framePong}, outgoing{})
+	l.lastPong = l.sendAndUnlock(header{kind: framePong, call: call}, outgoing{})
 }
 
 func (l *link) readMessage(h header) (*buffer, error) {

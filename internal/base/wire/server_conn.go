@@ -64,7 +64,7 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c.socket.beforeWait, c.socket.reassure = c.sendPosted, c.reassure
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.workers, c.timeout, c.flow = &s.goroutines, &s.workers, serverTimeout, &s.flow
-	c.stamp, c.noteStamp = s.clock.Now, c.noteDeadline
+	c.stamp, c.noteStamp, c.isBehind = s.clock.Now, c.noteDeadline, c.hasFallenBehind
 	c.ctx = context.WithValue(context.Background(), connKey{}, c)
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {

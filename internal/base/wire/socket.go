@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ const (
 	batchSize  = 256 << 10
 	recordSize = 16 << 10
 
-	// writeStall is how long a peer may take to accept one batch.
+	// writeStall is how long a caller may take to accept one batch, and a server to accept any of it.
 	writeStall = 10 * time.Second
 )
 
@@ -34,6 +35,7 @@ type socket struct {
 	reassured   func()      // is set until a server has begun its handshake
 	handshaking *time.Timer // ends a server's handshake that takes too long
 	established bool        // set before the socket is shared
+	calling     bool        // it is a client's
 
 	// These belong to the reading goroutine.
 	readBlock *block
@@ -131,11 +133,21 @@ func (s *socket) flush(mayWait bool) (done bool, err error) {
 }
 
 func (s *socket) writeWithinStall(p []byte) error {
-	if err := s.SetWriteDeadline(time.Now().Add(writeStall)); err != nil {
-		return err
-	}
-	if _, err := s.Conn.Write(p); err != nil {
-		return err
+	for len(p) > 0 {
+		if err := s.SetWriteDeadline(time.Now().Add(writeStall)); err != nil {
+			return err
+		}
+		n, err := s.Conn.Write(p)
+		if s.calling && errors.Is(err, os.ErrDeadlineExceeded) && s.SetWriteDeadline(time.Time{}) == nil {
+			// Linux wakes a writer only once a third of the buffer is free, which takes long on a link that has slowed down.
+			if n += s.tryWrite(p[n:]); n > 0 {
+				err = nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+		p = p[n:]
 	}
 	return s.SetWriteDeadline(time.Time{})
 }

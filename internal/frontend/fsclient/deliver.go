@@ -168,8 +168,13 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 	lane, placed := anyLane, (func())(nil)
 	if l := linkOf(ctx, d.change); l != nil {
 		lane, placed = l.lane, l.markSent
-	} else if sent, numbered := ctx.Value(sentKey{}).(func()); numbered && method == fsop.WriteBack {
-		lane, placed = wire.Bulk, sent
+	} else if queued, numbered := ctx.Value(queuedKey{}).(*queuedWrite); numbered && method == fsop.WriteBack {
+		leave, err := queued.awaitTurn(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+		lane, placed = wire.Bulk, func() { queued.sent(); leave() }
 	}
 	if lane != anyLane || method == fsop.ApplyWrite || method == fsop.Put {
 		method.Lane = c.writeLanes.enter(addr, lane, len(payload))
@@ -196,9 +201,7 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		}
 		return nil, err
 	}
-	if len(payload) >= largeMessage {
-		c.writeLeases.carried.Store(int64(c.clock.Now()))
-	}
+	c.writeLeases.uplink.noteAnswer(c, d.shard, method == fsop.WriteBack, len(payload))
 	if reply.Contended && c.background != nil {
 		c.background.noteContended(c.clock.Now())
 	}

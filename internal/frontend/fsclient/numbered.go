@@ -29,8 +29,6 @@ type Numbered struct {
 	Sent func()
 }
 
-type sentKey struct{}
-
 // Superseded reports whether the owner has heard of a lost write under the lease, and has found nothing to mark.
 func (l *WriteLease) Superseded() bool { return l.superseded.Load() }
 
@@ -40,7 +38,7 @@ func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte)
 	defer l.Working()()
 	if w.Sent != nil {
 		defer w.Sent()
-		ctx = context.WithValue(ctx, sentKey{}, w.Sent)
+		ctx = context.WithValue(ctx, queuedKey{}, &queuedWrite{l, w.Sent})
 	}
 	op := &fsop.Write{Ino: l.name.Ino, Offset: w.Offset, Sum: chunk.Sum(data), Grant: l.name.Grant, Number: w.Number, After: w.After, Fresh: w.Fresh}
 	result, err := l.client.change(ctx, &fsop.Change{User: w.User, Write: op}, data)

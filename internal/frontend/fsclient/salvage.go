@@ -77,6 +77,15 @@ func (f *File) ConfirmKept(ctx context.Context, user fsop.User) error {
 	return f.CheckKept(ctx, user, inode.Version)
 }
 
+// SavedVersion returns the version of the bytes that the owner has of a file. It recalls no write lease.
+func (c *Client) SavedVersion(ctx context.Context, file ident.Ino) (ident.Pos, error) {
+	reply, err := call(ctx, c, fsop.Xattrs, file.Shard(), &fsop.InodeRequest{Ino: file})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Attr.DataVersion, nil
+}
+
 // IsWrittenSince reports whether a file's bytes are known to have changed since a version. A salvage raises every version too,
 // which does not count, though an earlier release may have stored that.
 func (c *Client) IsWrittenSince(ctx context.Context, file fsop.FileVersion) bool {

@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -27,6 +28,10 @@ type slots struct {
 type shardSlots struct {
 	changes, writes, writeBacks chan struct{} // hold a token for each one in flight
 	taken                       [fsop.MaxSlots]bool
+	// line is held by the one unsaved write that waits for a token, unless its lease is recalled.
+	line chan struct{}
+	// wroteBack is the clock.Instant at which a write-back was last answered.
+	wroteBack atomic.Int64
 }
 
 func (s *slots) of(shard ident.Shard) *shardSlots {
@@ -35,6 +40,7 @@ func (s *slots) of(shard ident.Shard) *shardSlots {
 	if s.byShard[shard] == nil {
 		s.byShard[shard] = &shardSlots{
 			changes: make(chan struct{}, fsop.MaxSlots), writes: make(chan struct{}, maxWrites), writeBacks: make(chan struct{}, maxWriteBacks),
+			line: make(chan struct{}, 1),
 		}
 	}
 	return s.byShard[shard]
@@ -71,6 +77,13 @@ func acquire(ctx context.Context, tokens chan<- struct{}) error {
 func (s *slots) take(ctx context.Context, change *fsop.Change) (uint16, error) {
 	on := s.of(change.Subject().Shard())
 	quota := on.quota(change)
+	if queued, numbered := ctx.Value(queuedKey{}).(*queuedWrite); numbered {
+		leave, err := queued.join(ctx, on.line)
+		if err != nil {
+			return 0, err
+		}
+		defer leave()
+	}
 	if quota != nil {
 		if err := acquire(ctx, quota); err != nil {
 			return 0, err

@@ -3,6 +3,7 @@ package fsclient_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,22 @@ func TestAGuessThatRecallsEndsASilentWritersLease(t *testing.T) {
 	inPair(t, func(ctx context.Context, p pair) {
 		if lost := countLostLeases(ctx, p); lost != 2 {
 			p.Errorf("%d ways ended the lease", lost)
+		}
+	})
+}
+
+func TestAClientsOwnInquiriesCostNoWriterItsLease(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "frame", nil)
+		lease := must(f.LeaseUnsaved(ctx, root))
+		for _, c := range []*fsclient.Client{p.a, p.b} {
+			if why := c.WhyWaiting(ctx, f.Ino(), true); !strings.Contains(why, "answers, so") {
+				p.Errorf("the diagnosis of a sound node is: %s", why)
+			}
+			must(c.SavedVersion(ctx, f.Ino()))
+		}
+		if time.Sleep(time.Second); lease.Recalled() {
+			p.Error("the lease is recalled")
 		}
 	})
 }

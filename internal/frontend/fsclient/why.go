@@ -24,7 +24,8 @@ func (c *Client) WhyWaiting(ctx context.Context, ino ident.Ino, changes bool) st
 	if addr == "" {
 		return fmt.Sprintf("shard %d has no owner: run shoal status", shard)
 	}
-	_, _, err := fsop.Stat.Call(ctx, c.wire, addr, &fsop.InodeRequest{Ino: ino})
+	// An ordinary request would recall a lease with unsaved writes, even this client's own, and wait for them.
+	_, _, err := fsop.Stat.Call(ctx, c.wire, addr, &fsop.InodeRequest{Ino: ino, Ahead: true})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return fmt.Sprintf("the node at %s, which owns shard %d, does not answer: check the network, and run shoal status", addr, shard)

@@ -24,8 +24,6 @@ const (
 	// stuckAfter is how long a recalled lease is renewed without progress, so that a holder lapses if it hangs, or if only
 	// its small messages get through.
 	stuckAfter = 4 * time.Second
-	// largeMessage is the least that takes more than one packet of any link.
-	largeMessage = 16 << 10
 	// renewAgainAfter is the pause after a renewal that was refused.
 	renewAgainAfter = 500 * time.Millisecond
 )
@@ -56,8 +54,9 @@ type WriteLease struct {
 	renewed        chan struct{} // closed once Until has first been in the future
 	gone           chan struct{} // closed once the lease is out of the client's table
 
-	until    atomic.Int64 // a clock.Instant
-	recalled atomic.Bool  // or released: it is on its way out
+	until    atomic.Int64  // a clock.Instant
+	recalled atomic.Bool   // or released: it is on its way out
+	wanted   chan struct{} // closed at a recall
 	release  context.CancelFunc
 	released context.Context //nolint:containedctx // ends when the pages are gone
 
@@ -71,7 +70,7 @@ type WriteLease struct {
 // writeLeases has at most one lease for each inode, from when it is asked for until it is closed.
 type writeLeases struct {
 	observer WriteObserver // or nil
-	carried  atomic.Int64  // the clock.Instant at which an owner last answered a largeMessage
+	uplink   uplink
 	mu       sync.Mutex
 	byInode  map[ident.Ino]*WriteLease
 	pleading map[string]int // It counts the leases that plead through each node.
@@ -87,7 +86,7 @@ func (c *Client) writeLease(ino ident.Ino, user fsop.User) (l *WriteLease, added
 	}
 	l = &WriteLease{
 		client: c, name: fsop.WriteLease{Client: c.id, Ino: ino}, user: user,
-		granted: make(chan struct{}), renewed: make(chan struct{}), gone: make(chan struct{}),
+		granted: make(chan struct{}), renewed: make(chan struct{}), gone: make(chan struct{}), wanted: make(chan struct{}),
 	}
 	l.released, l.release = context.WithCancel(c.life)
 	l.until.Store(1) // long past, but not closed
@@ -312,11 +311,11 @@ func (l *WriteLease) renew() (closed bool) {
 }
 
 func (l *WriteLease) stuck() bool {
-	progressed := l.progressed.Load()
-	if l.writingBack.Load() > 0 { // on a thin link they wait for the client's other writes
-		progressed = max(progressed, l.client.writeLeases.carried.Load())
+	c, progressed := l.client, l.progressed.Load()
+	if l.writingBack.Load() > 0 { // They wait for the client's other writes, on a thin link or for their shard's slots.
+		progressed = max(progressed, int64(c.writeLeases.uplink.carriedAt(c)), c.tickets.slots.of(l.name.Ino.Shard()).wroteBack.Load())
 	}
-	return l.Recalled() && l.client.clock.Now().Sub(clock.Instant(progressed)) > stuckAfter
+	return l.Recalled() && c.clock.Now().Sub(clock.Instant(progressed)) > stuckAfter
 }
 
 func (l *WriteLease) recall() {
@@ -324,8 +323,11 @@ func (l *WriteLease) recall() {
 		return
 	}
 	l.noteProgress()
+	close(l.wanted)
 	l.client.spawn(func() {
 		if observer := l.client.writeLeases.observer; observer != nil {
+			l.client.writeLeases.uplink.recalls.Add(1)
+			defer l.client.writeLeases.uplink.recalls.Add(-1)
 			observer.Recall(l)
 		} else if l.forCall && l.Until() > 1 { // its caller has it, and it is not closed
 			return

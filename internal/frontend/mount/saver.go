@@ -41,6 +41,9 @@ type saver struct {
 	bytes  atomic.Int64 // Each run also counts for a page.
 	files  atomic.Int64 // This many have a record.
 	places runPlaces
+	pace   outflow
+	// coming counts the bytes of the writes that have no answer yet, which share the link with the unsaved ones.
+	coming atomic.Int64
 }
 
 func (s *saver) enable(opts *Options) {
@@ -115,12 +118,32 @@ func (s *saver) mayTake(h *handle) bool {
 	return n.isAlone(1) && plain && h.lostWrite() == nil && !h.Fenced() && s.bytes.Load() < s.limit
 }
 
+// begin counts a write until it is taken, saved or refused.
+func (s *saver) begin(length int) (end func(saved bool)) {
+	if s.limit == 0 {
+		return func(bool) {}
+	}
+	bytes, began := int64(length)+int64(pageSize), leaseClock.Now()
+	s.coming.Add(bytes)
+	return func(saved bool) {
+		if s.coming.Add(-bytes); saved {
+			s.pace.note(bytes, began, leaseClock.Now())
+		}
+	}
+}
+
+// keepsPace reports whether all that is unsaved or coming will soon be saved.
+func (s *saver) keepsPace() bool {
+	return s.bytes.Load()+s.coming.Load() <= s.pace.bound(leaseClock.Now()) || !RuleKeepPace.Kept()
+}
+
 // take keeps a write for which prepare has said yes, and starts to save it. If it reports false, the write must be made as usual.
 func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset uint64) (_ fsop.Attr, taken bool, _ error) {
 	n, u, state := h.node, &h.node.unsaved, s.layer.state
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for s.mayTake(h) && u.isFull() {
+	paced := s.keepsPace()
+	for ; s.mayTake(h) && (u.isFull() || len(u.runs) > 0 && !paced); paced = s.keepsPace() {
 		if err := n.await(r.Context()); err != nil {
 			return fsop.Attr{}, false, err
 		}
@@ -129,7 +152,7 @@ func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset ui
 		offset = n.size.Newest()
 	}
 	length := uint64(len(data))
-	if !s.mayTake(h) || w.onlyAtEnd && offset != n.size.Newest() || offset+length > fsop.MaxFileSize {
+	if !s.mayTake(h) || !paced || w.onlyAtEnd && offset != n.size.Newest() || offset+length > fsop.MaxFileSize {
 		return fsop.Attr{}, false, nil
 	}
 	if r.Unique < u.newest { // The owner would take it for a repeat. Only an asynchronous request can be overtaken.
@@ -198,6 +221,7 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 	defer runBuffers.Put(buffer)
 	u, ctx, data := &n.unsaved, s.layer.ctx, buffer[:sent.length()]
 	s.layer.state.readKept(data, sent.place())
+	began := leaseClock.Now()
 	if beforeSaving(s.layer); behind != nil {
 		<-behind
 	}
@@ -218,7 +242,7 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 	// An evicted mount cannot ask. If the version is later after all, the owner has marked the file before it says so.
 	if err != nil && !u.Short && (shortAt == 0 || !lease.Superseded() && !errors.Is(err, unix.EACCES)) {
 		n.mu.Unlock()
-		shortAt = s.dataVersion(ctx, n)
+		shortAt, _ = s.layer.client.SavedVersion(ctx, n.ino) // It is zero if that cannot be learnt.
 		n.mu.Lock()
 	}
 	if ctx.Err() != nil {
@@ -227,6 +251,7 @@ func (s *saver) send(n *node, lease *fsclient.WriteLease, sent *run, write fscli
 	if err == nil {
 		n.noteAttr(&attr)
 		u.noteSaved(attr.DataVersion)
+		s.pace.note(int64(sent.length()+pageSize), began, leaseClock.Now())
 	} else if !u.Short {
 		s.lose(n, sent, shortAt, err)
 	}
@@ -282,14 +307,6 @@ func (s *saver) noteChange(n *node) {
 		u.save()
 		s.tidy(n)
 	}
-}
-
-// dataVersion returns zero if that cannot be learnt.
-func (s *saver) dataVersion(ctx context.Context, n *node) ident.Pos {
-	if now, _, err := s.layer.client.Stat(ctx, n.ino); err == nil {
-		return now.DataVersion
-	}
-	return 0
 }
 
 // checkWhole comes before a file gets a new name. It returns once its writes are durable, or fails if it is short of one.

@@ -397,7 +397,7 @@ func TestAQuotaLeavesAPrefixOfTheUnsavedWrites(t *testing.T) {
 	a.mkdirs("show")
 	shoal("project", "create", "/show")
 	shoal("project", "quota", "/show", "--bytes", "1MiB")
-	b := mountOf(t, c, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	b := mountOf(t, c, mount.RuleSaveAtOnce, mount.RulePromptSaves, mount.RuleKeepPace) // It promises as much as after fast writes.
 	file, release := b.startFrame("show/draft", os.O_WRONLY), b.holdSaves()
 	add(t, file, "c")
 	for range 8 {
@@ -426,4 +426,25 @@ func TestAMappingFromBeforeAnUnsavedWriteShowsIt(t *testing.T) {
 		text += piece
 		must(t, errors.Join(checkView(view, text), file.Sync(), checkView(view, text)))
 	}
+}
+
+func TestAMountThatSavesNothingSoonPromisesNothing(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	file, release, piece := b.startFrame("frame", os.O_WRONLY), b.holdSaves(), strings.Repeat("x", 64<<10)
+	var promised atomic.Int64
+	var writer errgroup.Group
+	writer.Go(func() (err error) {
+		for ; err == nil && promised.Load() < 32; promised.Add(1) {
+			_, err = file.WriteString(piece)
+		}
+		return err
+	})
+	eventually(t, "a write returns", func() bool { return promised.Load() > 0 })
+	time.Sleep(time.Second)
+	if pieces := promised.Load(); pieces > 2 {
+		t.Errorf("%d pieces of 64 KiB have returned, and none is saved", pieces)
+	}
+	release()
+	must(t, errors.Join(writer.Wait(), file.Close()))
+	a.wantContent("frame", "ab"+strings.Repeat(piece, 32))
 }

@@ -97,10 +97,10 @@ func (r *repairer) mendMarks(ctx context.Context) error {
 func (c *checker) fixities(ctx context.Context, inos []ident.Ino) (map[ident.Ino]fsop.Fixity, error) {
 	fixed := map[ident.Ino]fsop.Fixity{}
 	return fixed, c.each(ctx, "marks for publishing", len(inos), func(ctx context.Context, i int) (func(), error) {
-		reply, err := ask(ctx, c, fsop.Stat, inos[i].Shard(), &fsop.InodeRequest{Ino: inos[i]})
+		reply, err := ask(ctx, c, fsop.Xattrs, inos[i].Shard(), &fsop.InodeRequest{Ino: inos[i]}) // A Stat would recall a write lease.
 		if errors.Is(err, syscall.ESTALE) {
 			return func() {}, nil
 		}
-		return func() { fixed[inos[i]] = reply.Inode.Fixed }, err
+		return func() { fixed[inos[i]] = reply.Attr.Fixed }, err
 	})
 }

@@ -2,6 +2,7 @@ package warm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 
@@ -80,7 +81,11 @@ func (file item) stat(ctx context.Context) (*fsop.Inode, error) {
 		reply, err := ask(ctx, file.tree, fsop.PastStat, file.Ino, &fsop.PastRequest{Snapshot: file.snapshot, Ino: file.Ino})
 		return &reply.Inode, err
 	}
-	reply, err := ask(ctx, file.tree, fsop.Stat, file.Ino, &fsop.InodeRequest{Ino: file.Ino})
+	reply, err := ask(ctx, file.tree, fsop.Stat, file.Ino, &fsop.InodeRequest{Ino: file.Ino, Ahead: true})
+	if errors.Is(err, syscall.EAGAIN) { // A worker has unsaved writes, which a recall could cost it. What is saved is warmed.
+		saved, err := ask(ctx, file.tree, fsop.Chunks, file.Ino, &fsop.ChunksRequest{Ino: file.Ino})
+		return &fsop.Inode{Attr: saved.Attr, Chunks: saved.Chunks}, err
+	}
 	return &reply.Inode, err
 }
 

@@ -124,3 +124,20 @@ func TestASnapshotIsWarmedAsItWas(t *testing.T) {
 		}
 	})
 }
+
+func TestWarmingRecallsNoWriteLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster := must(simcluster.Up(ctx, simcluster.Options{Seed: 1}))
+		defer cluster.Close()
+		c, operator := must(cluster.Client(ctx, "writer", "a")), cluster.Admin()
+		file := c.Open(must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: "frame", Mode: syscall.S_IFREG | 0o644})).Ino)
+		must(file.Write(ctx, fsop.User{}, make([]byte, 1000), 0))
+		lease := must(file.LeaseUnsaved(ctx, fsop.User{}))
+		options := warm.Options{Client: operator.Client, Router: must(operator.Router(ctx))}
+		defer options.Router.Close()
+		if done := must(warm.Trees(ctx, options, "/")); done.LoadedBytes != 1000 || lease.Recalled() {
+			t.Errorf("warming gives %+v, and whether the lease is recalled is %v", done, lease.Recalled())
+		}
+	})
+}

@@ -23,7 +23,7 @@ import (
 const (
 	// CheckEvery is how late the keeper may notice a deadline.
 	CheckEvery = 50 * time.Millisecond
-	// startWithin bounds a successor's start, and a server's retiring or stopping.
+	// startWithin bounds a successor's start, and a server's retiring.
 	startWithin = 30 * time.Second
 	// exitWithin lets a killed server's threads leave their processors. One that is in a notification may stay far longer.
 	exitWithin = 100 * time.Millisecond
@@ -72,6 +72,9 @@ type keeper struct {
 	stopUntil clock.Instant // zero unless the mount is being stopped
 }
 
+// stopWithin bounds a server's stop, from when it last said that it was saving.
+var stopWithin = 30 * time.Second
+
 var now = clock.System{}.Now
 
 // errOver ends the keeper's loop with no error.
@@ -115,7 +118,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	for stop, tick := ctx.Done(), time.Tick(CheckEvery); err == nil; {
 		select {
 		case <-stop:
-			stop, k.stopUntil = nil, now().Add(startWithin)
+			stop, k.stopUntil = nil, now().Add(stopWithin)
 			k.abandonRestart(errors.New("the mount is being stopped"))
 			if k.current.serving || k.files[DeviceFile] == nil {
 				k.current.signal(unix.SIGTERM)
@@ -209,6 +212,8 @@ func (k *keeper) handle(e event) (err error) {
 		if k.Serving(s.pid); k.stopUntil != 0 {
 			s.signal(unix.SIGTERM)
 		}
+	case e.word == saving && k.stopUntil != 0:
+		k.stopUntil = now().Add(stopWithin)
 	case e.word == restart:
 		k.planRestart()
 	case e.word == retired:
@@ -247,7 +252,7 @@ func (k *keeper) check() error {
 		k.abandonRestart(fmt.Errorf("it was not ready within %v", startWithin))
 	}
 	if k.stopUntil != 0 && now() > k.stopUntil {
-		return fmt.Errorf("the serving process did not stop within %v", startWithin)
+		return fmt.Errorf("the serving process did not stop within %v", stopWithin)
 	}
 	if k.leasedUntil != 0 && now() > k.leasedUntil {
 		k.leasedUntil = 0

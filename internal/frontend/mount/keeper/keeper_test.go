@@ -35,6 +35,10 @@ func TestMain(m *testing.M) {
 		_ = unix.Kill(os.Getpid(), unix.SIGKILL) // it cannot fail
 	}
 	link.Serving()
+	if conduct := os.Getenv(conductVariable); conduct == "save" || conduct == "dawdle" {
+		stopSlowly(ctx, link, conduct == "save")
+		return
+	}
 	if ending == None {
 		link.Renew(now())
 		if os.Getenv(conductVariable) == "stop" {
@@ -96,5 +100,33 @@ func TestAKeeperThatGivesUpHoldsTheDeviceWhileAChangeIsInDoubt(t *testing.T) {
 	})
 	if held := time.Since(died); err == nil || !strings.Contains(err.Error(), "in a row") || held < inDoubtFor {
 		t.Errorf("the keeper ended with %v, %v after its last server", err, held)
+	}
+}
+
+const testPatience = 2 * time.Second
+
+func stopSlowly(ctx context.Context, link *Link, saves bool) {
+	<-ctx.Done()
+	for range 30 {
+		if time.Sleep(testPatience / 20); saves {
+			link.Saving()
+		}
+	}
+	link.End(nil)
+}
+
+func TestAStopMayLastForAsLongAsItSaves(t *testing.T) {
+	defer func(was time.Duration) { stopWithin = was }(stopWithin)
+	stopWithin = testPatience
+	for conduct, fails := range map[string]bool{"save": false, "dawdle": true} {
+		t.Setenv(conductVariable, conduct)
+		ctx, stop := context.WithCancel(t.Context())
+		err := Run(ctx, Options{
+			Files: map[string]*os.File{}, Output: os.Stderr, Log: slog.New(slog.DiscardHandler),
+			Serving: func(int) { stop() }, Lapse: func(*os.File, bool) {},
+		})
+		if stop(); (err != nil) != fails {
+			t.Errorf("the stop of a server that is told to %s gave %v", conduct, err)
+		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 	serving  word = "serving"
 	restart  word = "restart" // someone has asked for a planned one
 	retired  word = "retired" // it answers nothing more, and waits to be killed
+	saving   word = "saving"  // it is stopping, and its writes are getting through; a keeper of 0.6.0 ignores this
 	ended    word = "ended"   // the mount is over; with the error, if any
 
 	// From the keeper.

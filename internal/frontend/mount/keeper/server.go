@@ -147,6 +147,9 @@ func (l *Link) Mounted(device *os.File) { l.line.send(message{word: mounted, fil
 // Serving says that requests are being answered.
 func (l *Link) Serving() { l.line.send(message{word: serving}) }
 
+// Saving says that a stop is making progress, so that the keeper's patience begins anew.
+func (l *Link) Saving() { l.line.send(message{word: saving}) }
+
 // Renew has the keeper replace this server at the deadline, unless it is called again.
 func (l *Link) Renew(deadline clock.Instant) { l.watchdog.deadline.Store(int64(deadline)) }
 
