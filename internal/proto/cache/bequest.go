@@ -24,7 +24,7 @@ func (l *Local) whole(name chunk.Name) (chunk.Summed, bool) {
 		return whole, found
 	}
 	if record, found := l.disk.find(name); found {
-		return record.whole(name)
+		return record.whole()
 	}
 	return chunk.Summed{}, false
 }

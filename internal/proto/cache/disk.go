@@ -160,10 +160,9 @@ func (d *disk) noteUse(name chunk.Name) { d.backlog.add(named{name: name}) }
 // diskRecord is a record as it was found. Its segment may be evicted at any time, and then reads of it fail.
 type diskRecord struct {
 	disk    *disk
+	name    chunk.Name
 	segment *segment // nil if there is no such record
 	at      place
-	slots   *slots
-	slot    int
 }
 
 func (r diskRecord) length() int { return int(r.at.length) }
@@ -175,23 +174,30 @@ func (d *disk) find(name chunk.Name) (diskRecord, bool) {
 
 // lookUp is find without a deadline.
 func (d *disk) lookUp(name chunk.Name) (r diskRecord, err error) {
-	x := d.index.Load()
-	if x == nil {
-		return r, os.ErrClosed
-	}
-	slots, err := x.slotsOf(hashName(name))
-	if slot := slots.own(); err == nil && slot >= 0 {
-		r = d.recordAt(slots.place(slot))
-		r.slots, r.slot = slots, slot
+	slots, slot, err := d.slotOf(name)
+	if slot >= 0 {
+		r = d.recordAt(name, slots.place(slot))
 	}
 	return r, err
 }
 
-// recordAt returns a record without its slots, so it cannot be discarded.
-func (d *disk) recordAt(at place) diskRecord {
+// slotOf returns -1 if the name has no slot, and with any error.
+func (d *disk) slotOf(name chunk.Name) (_ *slots, slot int, _ error) {
+	x := d.index.Load()
+	if x == nil {
+		return nil, -1, os.ErrClosed
+	}
+	slots, err := x.slotsOf(hashName(name))
+	if err != nil {
+		return nil, -1, err
+	}
+	return slots, slots.own(), nil
+}
+
+func (d *disk) recordAt(name chunk.Name, at place) diskRecord {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	r := diskRecord{disk: d, at: at}
+	r := diskRecord{disk: d, name: name, at: at}
 	if s := d.segments[at.segment]; s != nil && int64(at.offset)+int64(at.length) <= s.size {
 		r.segment = s
 	}
@@ -206,11 +212,23 @@ func (r diskRecord) use() {
 	r.segment.used[word] |= bit
 }
 
+// discard makes sure that neither the index nor a guide leads to the record. It spares a newer one of the same name.
 func (r diskRecord) discard(cause error) {
-	if r.disk.live(r.at.segment) {
-		_, err := stall.Read(&r.disk.reads, func() (struct{}, error) { return struct{}{}, r.slots.set(r.slot, place{}) })
-		r.disk.note(errors.Join(cause, err))
+	d := r.disk
+	if g := d.guides.find(r.name); g != nil && g.at == r.at {
+		d.guides.remove(g)
 	}
+	if !d.live(r.at.segment) {
+		return
+	}
+	_, err := stall.Read(&d.reads, func() (_ struct{}, err error) {
+		slots, slot, err := d.slotOf(r.name)
+		if slot >= 0 && slots.place(slot) == r.at {
+			err = slots.set(slot, place{})
+		}
+		return struct{}{}, err
+	})
+	d.note(errors.Join(cause, err))
 }
 
 func (d *disk) live(number segmentNumber) bool {

@@ -34,7 +34,7 @@ func (d *disk) readBlocks(name chunk.Name, first, count int) (diskRead, bool) {
 		defer func() { <-d.longReads }()
 	}
 	if g := d.guides.find(name); g != nil {
-		read, err := d.recordAt(g.at).blocks(g, first, count, diskRecord.readGuarded)
+		read, err := d.recordAt(name, g.at).blocks(g, first, count, diskRecord.readGuarded)
 		if err == nil || errors.Is(err, stall.ErrStalled) {
 			return read, d.sound(read.record, err)
 		}
@@ -46,9 +46,9 @@ func (d *disk) readBlocks(name chunk.Name, first, count int) (diskRead, bool) {
 			return read, err
 		}
 		if !isLarge(name, read.record.length()) {
-			return read.record.small(name, first, count)
+			return read.record.small(first, count)
 		}
-		g, err := read.record.guide(name)
+		g, err := read.record.guide()
 		if err != nil {
 			return read, err
 		}
@@ -64,19 +64,19 @@ func (d *disk) readBlocks(name chunk.Name, first, count int) (diskRead, bool) {
 }
 
 // small is blocks for a small chunk, which it reads whole. It has no deadline.
-func (r diskRecord) small(name chunk.Name, first, count int) (diskRead, error) {
+func (r diskRecord) small(first, count int) (diskRead, error) {
 	r.use()
 	stored, buffer := wire.Lend(r.length())
 	if err := r.segment.read(int64(r.at.offset), stored); err != nil {
 		return diskRead{record: r}, err
 	}
-	whole, err := chunk.Verify(name, 0, stored)
+	whole, err := chunk.Verify(r.name, 0, stored)
 	return diskRead{r, whole.Blocks(first, count), buffer}, err
 }
 
 // guide reads the checksums that follow a large chunk's data, without a deadline.
-func (r diskRecord) guide(name chunk.Name) (*guide, error) {
-	g := &guide{name: name, at: r.at}
+func (r diskRecord) guide() (*guide, error) {
+	g := &guide{name: r.name, at: r.at}
 	head := appendRecordHead(nil, chunk.Name{}, chunk.PageSumsSize(g.length()))
 	end := r.length() + len(head) + chunk.PageSumsSize(g.length())
 	if r.at.offset%directio.PageSize != 0 {
@@ -170,9 +170,9 @@ func (d *disk) sound(record diskRecord, err error) bool {
 }
 
 // read returns the record's content in a buffer of its own, or nil.
-func (r diskRecord) read(name chunk.Name) []byte {
+func (r diskRecord) read() []byte {
 	content, err := stall.Read(&r.disk.reads, func() ([]byte, error) {
-		if !isLarge(name, r.length()) {
+		if !isLarge(r.name, r.length()) {
 			content := make([]byte, r.length())
 			return content, r.segment.read(int64(r.at.offset), content)
 		}
@@ -188,11 +188,11 @@ func (r diskRecord) read(name chunk.Name) []byte {
 }
 
 // whole returns the record's chunk, verified, in a buffer of its own.
-func (r diskRecord) whole(name chunk.Name) (chunk.Summed, bool) {
-	stored := r.read(name)
+func (r diskRecord) whole() (chunk.Summed, bool) {
+	stored := r.read()
 	if stored == nil {
 		return chunk.Summed{}, false
 	}
-	whole, err := chunk.Verify(name, 0, stored)
+	whole, err := chunk.Verify(r.name, 0, stored)
 	return whole, r.disk.sound(r, err)
 }

@@ -31,7 +31,7 @@ func (l *Local) startPart(name chunk.Name, from, to int, done func(part diskPart
 	if g == nil || g.pageSums == nil {
 		return false
 	}
-	record, to := d.recordAt(g.at), min(to, g.length())
+	record, to := d.recordAt(name, g.at), min(to, g.length())
 	if record.segment == nil || from >= to {
 		return false
 	}

@@ -142,7 +142,7 @@ func (d *disk) evict(keepUsed bool) {
 	q.segments, q.bytes = slices.Delete(q.segments, 0, 1), q.bytes-s.size
 	if keepUsed {
 		for name, record := range d.usedIn(s) {
-			if stored := record.read(name); stored != nil {
+			if stored := record.read(); stored != nil {
 				length := max(dataLength(len(stored)), 0) // A run block has no checksums here, and may be split anywhere.
 				d.note(d.write(to, name, chunk.Summed{Data: stored[:length], Sums: stored[length:]}))
 			}
