@@ -37,7 +37,7 @@ type disk struct {
 	memory    *memory
 	backlog   *backlog
 	guides    *guides
-	longReads chan struct{} // has a value for each that is under way
+	longReads longReads
 	batches   directio.Queue
 	close     func()
 	reads     stall.Guard
@@ -62,7 +62,7 @@ type disk struct {
 func openDisk(dir string, capacity int64, memory *memory, log *slog.Logger) *disk {
 	d := &disk{
 		dir: dir, capacity: capacity, memory: memory, backlog: newBacklog(diskBacklogBytes), guides: newGuides(capacity, memory.capacity),
-		longReads: make(chan struct{}, mostLongReads), log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
+		longReads: longReads{places: make(chan struct{}, mostLongReads)}, log: log, complain: rate.Sometimes{Interval: time.Minute}, segments: map[segmentNumber]*segment{},
 	}
 	d.spare.Store(descriptorShare())
 	recovered, stop, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})

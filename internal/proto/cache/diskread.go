@@ -12,13 +12,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
-const (
-	// largestBatched is the size above which a thread costs little beside the bytes.
-	largestBatched = borrowedBlocks * chunk.BlockSize
-	// mostLongReads keep a drive busy. The rest of the clients' read-ahead waits outside it, where it delays no tile, and
-	// does not make the drive look slow.
-	mostLongReads = 16
-)
+// largestBatched is the size above which a thread costs little beside the bytes.
+const largestBatched = borrowedBlocks * chunk.BlockSize
 
 // diskRead is some blocks of a chunk, and the record that they came from.
 type diskRead struct {
@@ -30,8 +25,14 @@ type diskRead struct {
 // readBlocks finds a chunk, and reads and verifies only the blocks asked for.
 func (d *disk) readBlocks(name chunk.Name, first, count int) (diskRead, bool) {
 	if count > borrowedBlocks {
-		d.longReads <- struct{}{}
-		defer func() { <-d.longReads }()
+		leave := d.longReads.enter()
+		if leave == nil {
+			d.complain.Do(func() {
+				d.log.Warn("the cache's disk is too slow for its reads, so some go to other nodes or the bucket", "dir", d.dir)
+			})
+			return diskRead{}, false
+		}
+		defer leave()
 	}
 	if g := d.guides.find(name); g != nil {
 		read, err := d.recordAt(name, g.at).blocks(g, first, count, diskRecord.readGuarded)
