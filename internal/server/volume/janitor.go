@@ -167,8 +167,9 @@ func (v *Volume) recycle(file *logFile) error {
 	if removed {
 		err = v.remove(spare)
 	} else if err == nil && oversized {
-		if spare.size = v.fileSize; !v.reservation.covers(file.size) {
-			err = spare.Resize(spare.size)
+		spare.size = v.fileSize
+		if kept := v.reservation.keptOf(spare.size); file.size > kept {
+			err = spare.Resize(kept)
 		}
 	}
 	v.mu.Lock()

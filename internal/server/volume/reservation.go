@@ -14,9 +14,10 @@ import (
 // A volume reserves the blocks of each log file before it needs the file, so that no other program can take the room that
 // it has counted on. On a disk that fills, it goes on in the files that it has. See journal/full-disks.md.
 const (
-	// filesAhead hold more than can be queued before the janitor sees that the disk is full. They are also enough for a
-	// volume to live in, since a lower limit has smaller files, and under about a hundred would go on lowering it.
+	// filesAhead hold more than can be queued before the janitor sees that the disk is full.
 	filesAhead = 128
+	// A volume can live in fewestFiles of leastFileSize or more, which is the most that MinLimit allows a file.
+	fewestFiles, leastFileSize = 24, 768 << 10
 	// overhang has room for the record that ends a file.
 	overhang = MaxPayload + 64<<10
 )
@@ -25,6 +26,14 @@ const (
 type reserver interface {
 	// Reserve sets blocks aside for a file to grow into, and creates it empty if need be. That need not be durable.
 	Reserve(name string, bytes int64) error
+	// Held returns how much of the disk a file has, its reserved blocks included.
+	Held(name string) (int64, error)
+}
+
+func (d *guardedDir) Held(name string) (int64, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(filepath.Join(d.String(), name), &stat)
+	return stat.Blocks * 512, os.NewSyscallError("stat", err)
 }
 
 func (d *guardedDir) Reserve(name string, bytes int64) error {
@@ -48,7 +57,7 @@ func (d *guardedDir) Reserve(name string, bytes int64) error {
 // reservation belongs to Open, and then to the janitor.
 type reservation struct {
 	disk reserver // It is nil if nothing can be reserved.
-	// fileSize is that of the volume's full limit. Each file has the blocks for that, and for an overhang.
+	// Each file has the blocks for fileSize, and for an overhang. Only Open changes it.
 	fileSize int64
 	// The files from Volume.nextNumber up to end are empty, and have their blocks. Volume.mu guards end.
 	end uint32
@@ -58,8 +67,35 @@ type reservation struct {
 
 func (r *reservation) bytes() int64 { return r.fileSize + overhang }
 
-// covers reports whether a file of this size lies within its reserved blocks. To cut it short would give those away.
-func (r *reservation) covers(size int64) bool { return r.disk != nil && size <= r.bytes() }
+// needed is how many files the volume must have to go on at MinLimit or above. It takes those even from a disk that has little more.
+func (r *reservation) needed() int { return max(fewestFiles, int(2*MinLimit/r.fileSize)) }
+
+// chooseFileSize takes that of the volume's full limit, unless the disk is too small for the files that it has or needs.
+func (r *reservation) chooseFileSize(allowed int64, files int, held, free int64) {
+	affordable := (held+free/2)/int64(max(files, fewestFiles)) - overhang
+	r.fileSize = min(sizesFor(allowed).fileSize, max(affordable/pageSize*pageSize, leastFileSize))
+	if held+free < int64(r.needed())*r.bytes() { // The overhangs of many tiny files do not fit.
+		r.fileSize = leastFileSize
+	}
+}
+
+// sizesFor keeps files as large as their blocks, as far as the limit's reserve allows. If they shrank with the limit, the room
+// in them would give a lower limit again, and so on until they could not hold MinLimit.
+func (r *reservation) sizesFor(limit int64) sizes {
+	s := sizesFor(limit)
+	if r.disk != nil {
+		s.fileSize = max(min(r.fileSize, s.reserve/4), limit/mostFiles)
+	}
+	return s
+}
+
+// keptOf returns the size to which a free file may be cut, if its volume has files of fileSize. Less would give blocks away.
+func (r *reservation) keptOf(fileSize int64) int64 {
+	if r.disk == nil {
+		return fileSize
+	}
+	return max(r.bytes(), fileSize)
+}
 
 // adoptReserved takes the empty files at the end of a sorted list as reserved, and returns the others. It also reserves for
 // those, which an earlier release may have made.
@@ -68,7 +104,20 @@ func (v *Volume) adoptReserved(numbers []uint32) ([]uint32, error) {
 	if r.disk, _ = v.disk.(reserver); r.disk == nil {
 		return numbers, nil
 	}
-	r.fileSize, r.found = sizesFor(v.allowed).fileSize, v.nextNumber
+	free, err := v.disk.Free()
+	if err != nil {
+		return nil, err
+	}
+	var held int64
+	for _, number := range numbers {
+		bytes, err := r.disk.Held(slotName(number))
+		if err != nil {
+			return nil, err
+		}
+		held += bytes
+	}
+	r.chooseFileSize(v.allowed, len(numbers), held, free)
+	r.found, v.sizes = v.nextNumber, r.sizesFor(v.allowed)
 	slices.Sort(numbers)
 	for len(numbers) > 0 {
 		file, err := v.disk.Open(slotName(numbers[len(numbers)-1]))
@@ -96,8 +145,8 @@ func (v *Volume) reservedBytes() int64 {
 
 func (v *Volume) filesReserved() int { return int(max(v.reservation.end, v.nextNumber) - v.nextNumber) }
 
-// reserveAhead tops the reservation up, and returns how many bytes of the disk are then free. It leaves at least as much
-// to others as it holds unused. The caller does not hold mu.
+// reserveAhead tops the reservation up, and returns how many bytes of the disk are then free. Once it has the files that
+// it needs, it leaves at least as much to others as it holds unused. The caller does not hold mu.
 func (v *Volume) reserveAhead() (free int64, err error) {
 	r := &v.reservation
 	for {
@@ -110,7 +159,7 @@ func (v *Volume) reserveAhead() (free int64, err error) {
 		if ahead >= filesAhead || ahead+inUse >= max(filesAhead, int(v.allowed/r.fileSize)) {
 			return free, nil
 		}
-		if number >= r.found && free < int64(ahead+2)*r.bytes() {
+		if number >= r.found && ahead+inUse >= r.needed() && free < int64(ahead+2)*r.bytes() {
 			return free, nil
 		}
 		if err := r.disk.Reserve(slotName(number), r.bytes()); errors.Is(err, errors.ErrUnsupported) {

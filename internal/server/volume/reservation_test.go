@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,6 +20,7 @@ type crowdedDisk struct {
 	*simdisk.Disk
 	mu     sync.Mutex
 	full   bool
+	size   int64 // Zero is ample.
 	blocks map[string]int64
 }
 
@@ -31,7 +33,7 @@ func (d *crowdedDisk) fillUp(full bool) {
 func (d *crowdedDisk) allocate(name string, bytes int64) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if bytes = (bytes + pageSize - 1) &^ (pageSize - 1); bytes > d.blocks[name] && d.full {
+	if bytes = (bytes + pageSize - 1) &^ (pageSize - 1); bytes-d.blocks[name] > d.free() {
 		return syscall.ENOSPC
 	}
 	d.blocks[name] = max(d.blocks[name], bytes)
@@ -45,11 +47,26 @@ func (d *crowdedDisk) cut(name string, bytes int64) {
 }
 
 func (d *crowdedDisk) Free() (int64, error) {
-	if d.allocate("another", 1) != nil {
-		return 0, nil
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.free(), nil
+}
+
+func (d *crowdedDisk) free() int64 {
+	if d.full {
+		return 0
 	}
-	d.cut("another", 0)
-	return 1 << 40, nil
+	free := cmp.Or(d.size, 1<<40)
+	for _, bytes := range d.blocks {
+		free -= bytes
+	}
+	return free
+}
+
+func (d *crowdedDisk) Held(name string) (int64, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.blocks[name], nil
 }
 
 func (d *crowdedDisk) Reserve(name string, bytes int64) error {
@@ -104,11 +121,15 @@ func (f crowdedFile) Fill(from, to int64, sector []byte) error {
 
 // lap fills the volume with records of every size, and trims them. It returns how much the volume has taken.
 func lap(v *Volume, lap int) (taken int64, err error) {
+	return lapOf(v, lap, func(i int) int { return MaxPayload >> (i % 5 * 2) })
+}
+
+func lapOf(v *Volume, lap int, size func(i int) int) (taken int64, err error) {
 	zeros := make([]byte, MaxPayload)
 	v.Trim(stream1, 0)
 	for i := lap; err == nil; i++ {
 		queued, _ := v.State(stream1)
-		record := Record{Payload: zeros[:MaxPayload>>(i%5*2)]}
+		record := Record{Payload: zeros[:size(i)]}
 		if err = errors.Join(v.Append(stream1, queued.Last+1, record), v.Sync()); err == nil {
 			taken += record.Size()
 		}
@@ -147,6 +168,37 @@ func TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull(t *testing.T) {
 				disk.fillUp(false)
 				if time.Sleep(2 * remeasureEvery); v.Stats().Limit != limit || v.MayHaveLost(kept) {
 					t.Errorf("once there is room, the volume has %+v", v.Stats())
+				}
+				check(t, v.Close())
+			})
+		})
+	}
+}
+
+// Small records leave the overhangs unused, so the files hold least.
+func TestAVolumeOnASmallDiskGoesOnInWhatItHasReserved(t *testing.T) {
+	for _, c := range []struct{ limit, size int64 }{
+		{DefaultLimit, 50 << 20}, {DefaultLimit, 160 << 20}, {MinLimit, 50 << 20}, {MinLimit, 160 << 20}, {32 << 20, 100 << 20},
+	} {
+		t.Run(fmt.Sprint(c.limit>>20, "MiB on ", c.size>>20), func(t *testing.T) {
+			inMemory(t, 1, func(t *testing.T, simulated *simdisk.Disk) {
+				disk := &crowdedDisk{Disk: simulated, size: c.size, blocks: map[string]int64{}}
+				o := options(disk)
+				o.Limit = c.limit
+				v, err := Open(o)
+				check(t, err)
+				v.KeepStamps()
+				disk.fillUp(true)
+				for i := range 4 {
+					if i == 2 {
+						check(t, v.Close())
+						v, err = Open(o)
+						check(t, err)
+					}
+					if taken, err := lapOf(v, 0, func(int) int { return 48 << 10 }); err != nil || taken < min(c.limit/3, c.size/16) {
+						t.Errorf("lap %d took %d bytes, and ended with %v", i, taken, err)
+					}
+					time.Sleep(10 * remeasureEvery)
 				}
 				check(t, v.Close())
 			})

@@ -49,7 +49,7 @@ func (v *Volume) fit(free int64) {
 		v.log.Warn("the journal's disk has no room for all of --journal-size, so the journal keeps to less",
 			"folder", v.disk.String(), "bytes", limit)
 	}
-	v.sizes = sizesFor(limit)
+	v.sizes = v.reservation.sizesFor(limit)
 }
 
 // requireRoom refuses a disk on which the volume could not even empty itself.

@@ -21,6 +21,9 @@ const (
 	// MinLimit and DefaultLimit are sizes of a volume, in bytes.
 	MinLimit     = 8 << 20
 	DefaultLimit = 4 << 30
+
+	// mostFiles bounds the descriptors that a volume keeps open.
+	mostFiles = 4096
 )
 
 // maxQueued bounds the memory of the records that wait for a slow disk.
@@ -126,7 +129,7 @@ func sizesFor(limit int64) sizes {
 	return sizes{
 		limit:    limit,
 		reserve:  max(limit/8, min(limit/8*3, 32<<20)),
-		fileSize: min(max(min(limit/64, 8<<20), limit/4096), 1<<30),
+		fileSize: min(max(min(limit/64, 8<<20), limit/mostFiles), 1<<30),
 	}
 }
 
