@@ -86,13 +86,14 @@ func (s *Service) isInLog(ctx context.Context, name chunk.Name) bool {
 // askOwner returns a chunk's place in a pack, or else its bytes. If those fail their checksums, the error is errBadCopy.
 // The packed parts of a changed or cloned chunk come from the bucket too, unless a reader would wait for that.
 func (s *Service) askOwner(ctx context.Context, name chunk.Name, f *flight) (chunk.Location, chunk.Summed, error) {
-	fromPacks := f.reach == ownZone || f.overtaken
+	unawaited := f.reach == ownZone
+	fromPacks := unawaited || f.overtaken
 	for refer := true; ; refer = false {
 		var reply *fsop.LocateReply
 		var payload []byte
 		err := s.placements.router.Do(ctx, name.Ino.Shard(), func(ctx context.Context, addr string) (err error) {
 			if refer {
-				reply, payload, err = fsop.LocateNear.Call(ctx, s.peers, addr, &fsop.LocateRequest{Name: name, Zone: s.self.zone, FromPacks: fromPacks})
+				reply, payload, err = fsop.LocateNear.Call(ctx, s.peers, addr, &fsop.LocateRequest{Name: name, Zone: s.self.zone, FromPacks: fromPacks, Unawaited: unawaited})
 			} else {
 				reply, payload, err = fsop.Locate.Call(ctx, s.peers, addr, &name)
 			}

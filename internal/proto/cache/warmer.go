@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
@@ -31,6 +32,8 @@ const (
 	lookEvery = time.Second
 	// A load stands still until no shard has moved for movesSettle, but for no more than longestStandstill after it has begun.
 	movesSettle, longestStandstill = 3 * time.Second, 45 * time.Second
+	// Each node stands still for up to startsSpread longer, so that those of one growth do not all begin in the same second.
+	startsSpread = 4 * time.Second
 
 	listsAtOnce = 4
 )
@@ -191,7 +194,8 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk, afterShrink bool) 
 
 // awaitCalm leaves a new node's processors and disk to the shards that are arriving, and to their clients.
 func (w *warmer) awaitCalm(ctx context.Context, began time.Time) error {
-	for moved := w.moved.Load(); moved != nil && time.Since(*moved) < movesSettle && time.Since(began) < longestStandstill; moved = w.moved.Load() {
+	later := time.Duration(xxh3.HashString(string(w.self.name)) % uint64(startsSpread))
+	for moved := w.moved.Load(); moved != nil && time.Since(*moved) < movesSettle+later && time.Since(began) < longestStandstill+later; moved = w.moved.Load() {
 		if err := clock.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}

@@ -149,6 +149,8 @@ type LocateRequest struct {
 	Name      chunk.Name
 	Zone      ident.Zone
 	FromPacks bool // as in FreshRequest
+	// Unawaited means that no program waits for the chunk, so its being cold tells nothing of what will be read next.
+	Unawaited bool
 }
 
 // LocateReply says where a pack holds a chunk. If the chunk is not yet in a pack, Location is zero and the payload is

@@ -84,7 +84,7 @@ func (o *owner) locate(ctx context.Context, req *fsop.LocateRequest) (*fsop.Loca
 			return nil
 		}
 		if recipe.Clean() {
-			if reply.Location = recipe.Base; name.Index == 0 && recipe.Length <= namespace.SmallFileBytes {
+			if reply.Location = recipe.Base; !req.Unawaited && name.Index == 0 && recipe.Length <= namespace.SmallFileBytes {
 				o.noteColdFile(name.Ino)
 			}
 			return nil

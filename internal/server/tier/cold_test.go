@@ -101,6 +101,27 @@ func TestFetchingAheadKeepsToItsBudget(t *testing.T) {
 	})
 }
 
+func TestFetchingAheadIsChargedForEachTinyChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files, passes = 4000, 20
+		tier := newTier(bucket.NewMemory(bucket.MemoryOptions{}), Options{})
+		pack := must(tier.Open(t.Context(), testShard, 1, nil)).NewPack()
+		var wanted []PackEntry
+		for i := range files {
+			name := chunk.Name{Ino: ident.NewIno(testShard, ident.Pos(i)), Version: 1}
+			wanted = append(wanted, PackEntry{Name: name, Location: pack.Add(name, chunk.AddSums(name, []byte("tiny")))})
+		}
+		check(t, pack.Put(t.Context()))
+		var fetched atomic.Int32
+		for range passes {
+			tier.PrefetchChunks(t.Context(), testShard, wanted, func(PackEntry) { fetched.Add(1) })
+		}
+		if n := fetched.Load(); n < files || n > files*passes/2 {
+			t.Errorf("%d chunks were fetched at once", n)
+		}
+	})
+}
+
 func TestPrefetchedChunksShareGetsAndSkipDamage(t *testing.T) {
 	b := bucket.NewMemory(bucket.MemoryOptions{})
 	tier := newTier(b, Options{})

@@ -167,7 +167,7 @@ func (l loader) fetch(ctx context.Context, r *run, start, end uint32, accept fun
 }
 
 func (l loader) get(ctx context.Context, r *run, part bucket.Range, accept func(body []byte) error) error {
-	if isPrefetch(ctx) && !l.mayFetchAhead(part.Length) {
+	if isPrefetch(ctx) && !l.mayFetchAhead(part.Length, 0) {
 		return errNoBudget
 	}
 	if l.hold != nil {
