@@ -16,13 +16,13 @@ The budget for that was in bytes alone, which allowed each node 130,000 files of
 
 - A request for a chunk's place says whether a program waits for it. If none does, it sets off nothing. An owner of 0.6.0 ignores that hint.
 - Fetching ahead is charged at least 8 KiB for each file and 64 KiB for each GET, so a node makes do with 8,192 files or 1,024 GETs a second.
-- The nodes of a growth begin to load at different times within 4 s.
+- The nodes of a growth begin to load at different times within 2 s.
 
 With 240 hot files among 24,000, three joining nodes made the cluster fetch 25,800 files' worth ahead. Now it fetches none. **The growth to 60 nodes was not run again with this fix,** so the cause is shown gone, and the stall is not.
 
 ## Cost
 
-A new node is warm up to 4 s later. `shoal warm` and a client's hints no longer start the fetching of whole folders.
+A new node is warm up to 2 s later. `shoal warm` and a client's hints no longer start the fetching of whole folders.
 
 ## Tests
 

@@ -335,8 +335,8 @@ func TestFlushedChunksAreCachedAndOwnersNeverLocate(t *testing.T) {
 }
 
 func TestInsertQueueIsBounded(t *testing.T) {
-	withCluster(t, 2, func(t *testing.T, c *cluster, _ *Reader) {
-		whole, sender := testChunk(0, chunk.Size), c.services[1-c.holder(0)]
+	withCluster(t, 4, func(t *testing.T, c *cluster, _ *Reader) {
+		whole, sender := testChunk(0, chunk.Size), c.services[3-c.holder(0)] // It is the other node of the holder's zone.
 		c.net.Pause(nodeName(c.holder(0)))
 		for range 100 {
 			sender.Insert(testName(0), whole)

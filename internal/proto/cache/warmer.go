@@ -33,7 +33,7 @@ const (
 	// A load stands still until no shard has moved for movesSettle, but for no more than longestStandstill after it has begun.
 	movesSettle, longestStandstill = 3 * time.Second, 45 * time.Second
 	// Each node stands still for up to startsSpread longer, so that those of one growth do not all begin in the same second.
-	startsSpread = 4 * time.Second
+	startsSpread = 2 * time.Second
 
 	listsAtOnce = 4
 )
@@ -195,8 +195,12 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk, afterShrink bool) 
 // awaitCalm leaves a new node's processors and disk to the shards that are arriving, and to their clients.
 func (w *warmer) awaitCalm(ctx context.Context, began time.Time) error {
 	later := time.Duration(xxh3.HashString(string(w.self.name)) % uint64(startsSpread))
-	for moved := w.moved.Load(); moved != nil && time.Since(*moved) < movesSettle+later && time.Since(began) < longestStandstill+later; moved = w.moved.Load() {
-		if err := clock.Sleep(ctx, lookEvery); err != nil {
+	for moved := w.moved.Load(); moved != nil; moved = w.moved.Load() {
+		left := later + min(movesSettle-time.Since(*moved), longestStandstill-time.Since(began))
+		if left <= 0 {
+			break
+		}
+		if err := clock.Sleep(ctx, left); err != nil {
 			return err
 		}
 	}
