@@ -19,8 +19,8 @@ When the disk fills, the limit falls to what the journal has, writers slow down,
 
 ## Details that matter
 - **A file's last record overhangs it,** by up to 1 MiB, so each has that much more. Recycling used to cut the overhang off, which would give it to the other program.
-- **Why 128.** A lower limit has smaller files, a 64th of it, and three eighths of a small limit are kept back. With under 103 files the room in them gives a lower limit again, and so on down. 128 files also hold twice what can be queued before the janitor looks.
-- **The reservation leaves at least as much free as it holds unused,** so it fills no small disk.
+- **Why 128.** They hold twice what can be queued before the janitor looks. A volume can [live in 24](bugs/V206-a-small-journal-disk-that-fills.md), since its files do not shrink with its limit.
+- **Past those 24, the reservation leaves at least as much free as it holds unused.**
 - **A local cluster reserves nothing,** since sixty nodes share one disk there.
 
 ## Results
