@@ -12,7 +12,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
-	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // saver stands for a mount with --save-on-close, which gives a lease up once its file's writes are saved.
@@ -103,9 +102,7 @@ func TestARecalledFileGoesFirstOnAFullLink(t *testing.T) {
 func TestARecalledFileGoesFirstAmongManySmallWrites(t *testing.T) {
 	withPair(t, func(ctx context.Context, p pair) {
 		s := p.newSaver(ctx, 100)
-		for _, node := range p.cluster.Names(simcluster.AllNodes) {
-			p.cluster.Net.SetLinkDelay("c", string(node), 400*time.Millisecond, 400*time.Millisecond)
-		}
+		p.delay("c", 400*time.Millisecond)
 		if took := p.lookAtLast(ctx, s, 8, 100); took > 4*time.Second {
 			p.Errorf("a look at one file took %v", took)
 		}

@@ -126,5 +126,8 @@ func IsShared(key fsop.Key) bool { return key.Kind == fsop.KindAttr || key == pi
 
 // NeedUnheld reports whether steps can be taken only while no intent holds such a key.
 func NeedUnheld(steps []Step, key fsop.Key) bool {
-	return slices.ContainsFunc(steps, func(s Step) bool { return (s.Links != nil || s.Tag != nil) && s.Ino == key.Ino })
+	return slices.ContainsFunc(steps, func(s Step) bool { return s.NeedsAlone() && s.Ino == key.Ino })
 }
+
+// NeedsAlone reports whether the step can be taken only while no intent holds its inode.
+func (s *Step) NeedsAlone() bool { return s.Links != nil || s.Tag != nil }

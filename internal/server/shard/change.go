@@ -121,8 +121,12 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 		o.writeTurns.await(ctx, o.commits, req.Change)
 		defer o.writeTurns.pass(own)
 	}
-	confirmed := false
+	confirmed, rival := false, rival{owner: o}
+	defer rival.leave()
 	for repeated := req.Ticket.Retry; ; repeated = true {
+		if err := rival.awaitTurn(ctx, req.Change); err != nil {
+			return err
+		}
 		err := accountant{o}.withAllowance(ctx, func(refused *namespace.OverAllowanceError) error {
 			req.Refused = refused
 			err := o.try(ctx, req, payload, repeated, confirmed, reply)
@@ -133,14 +137,14 @@ func (o *owner) change(ctx context.Context, req *namespace.Request, payload []by
 			return nil
 		}
 		if confirmed = errors.Is(err, commit.ErrOvertaken); confirmed {
-			err = wire.Confirm(ctx)
+			err = rival.askCaller(ctx, wire.Confirm)
 		} else if leased, is := errors.AsType[*namespace.WriteLeasedError](err); is {
-			err = o.recall(ctx, leased.Lease)
+			err = rival.recallInTurn(ctx, leased.Lease)
 			calltrace.From(ctx).Mark(calltrace.Revoke)
 		} else if unflushed, is := errors.AsType[*namespace.UnflushedError](err); is {
 			req.Flushed, err = true, snapshotter{o}.flushForClone(ctx, unflushed.Through)
 		} else if errors.Is(err, commit.ErrPastDeadline) {
-			err = wire.AwaitWanted(ctx)
+			err = rival.askCaller(ctx, wire.AwaitWanted)
 		}
 		if err != nil {
 			return err
@@ -240,6 +244,7 @@ func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, 
 		req.Home = o.homeFor(req.Change, wire.CallerZone(ctx))
 	}
 	backoff := retry.Backoff{First: time.Millisecond, Longest: maxRacePause}
+	var awaited []fsop.Key
 	for {
 		answer, unsettled, err := o.attempt(ctx, req, m, payload, room)
 		if !errors.Is(err, namespace.ErrRaced) {
@@ -247,7 +252,16 @@ func (o *owner) carryOut(ctx context.Context, req *namespace.Request, m *maker, 
 		}
 		if req.Facts = nil; req.Since == 0 {
 			req.Since = began
-			defer o.unreserveNames(req)
+			defer func() { o.unreserveAll(req, awaited) }()
+		}
+		if busy, is := errors.AsType[*busyInodeError](err); is {
+			key := fsop.AttrKey(busy.ino)
+			if !slices.Contains(awaited, key) {
+				awaited = append(awaited, key)
+			}
+			if (inodeTurns{o}).ask(ctx, &reservationRequest{Key: key, Since: req.Since}) {
+				continue
+			}
 		}
 		if err := clock.Sleep(ctx, o.within(backoff.Next())); err != nil {
 			return answer, nil, err

@@ -116,8 +116,11 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 			Answer:    m.prepareAnswer,
 			Impatient: true,
 			ForCaller: true,
-			Build: o.losingToHolds(func(t *namespace.Txn) (err error) {
+			Build: o.losingToHolds(plan.Steps, func(t *namespace.Txn) (err error) {
 				o.unclaim(plan.Steps)
+				if err := (inodeTurns{o}).check(plan.Steps, req.Since); err != nil {
+					return err
+				}
 				answer, err = t.Decide(req, plan, decision)
 				return err
 			}),
@@ -126,7 +129,7 @@ func (o *owner) coordinate(ctx context.Context, req *namespace.Request, m *maker
 		}
 		err = o.commits.Propose(ctx, own)
 	} else if wire.Is(err, wire.Posix) {
-		own = &commit.Proposal{Impatient: true, Build: o.losingToHolds(func(t *namespace.Txn) error { return t.Confirm(plan.On(o.id)) })}
+		own = &commit.Proposal{Impatient: true, Build: o.losingToHolds(plan.Steps, func(t *namespace.Txn) error { return t.Confirm(plan.On(o.id)) })}
 		err = cmp.Or(o.commits.Propose(ctx, own), err)
 	}
 
@@ -181,7 +184,9 @@ func (o *owner) collectVotes(ctx context.Context, req *namespace.Request, plan *
 		return nil, namespace.ErrRaced
 	}
 	for i, reply := range replies {
-		if reply.Raced {
+		if reply.Busy != 0 {
+			err = &busyInodeError{reply.Busy}
+		} else if reply.Raced && !errors.Is(err, namespace.ErrRaced) {
 			err = namespace.ErrRaced // Whatever another participant has refused was planned on an outdated name.
 		}
 		if reply.GaveWay {

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:vartuple prepareRequest prepareReply unreserveRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
+//msgp:vartuple prepareRequest prepareReply reservationRequest finishRequest outcomeRequest fallbackList storedRequest storedReply
 //msgp:vartuple excerptsReply excerpt
 //msgp:vartuple handoffRequest previewReply copyReply runRequest hotBlocksRequest workingSetPage transferReply recordAge namedFile prefetchRequest prefetchBudget coldRead
 //msgp:limit arrays:16384
@@ -41,8 +41,9 @@ type prepareRequest struct {
 	Since    fsop.Time    // as in namespace.Request
 }
 
-type unreserveRequest struct {
-	Name  fsop.Key
+// reservationRequest names a change by its age, and the name or the inode that it is waiting for.
+type reservationRequest struct {
+	Key   fsop.Key
 	Since fsop.Time
 }
 
@@ -50,6 +51,8 @@ type prepareReply struct {
 	Vote    namespace.Vote
 	Raced   bool // a no that a new plan may overcome
 	GaveWay bool // and the cause is a long wait for room or for the bucket
+	// Busy is the inode for which the race was lost, if it has a line to wait in. A node of 0.6.0 names none.
+	Busy ident.Ino
 }
 
 type finishRequest struct {

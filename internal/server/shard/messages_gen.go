@@ -1093,8 +1093,8 @@ func (z *prefetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *prepareReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Vote.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Vote")
@@ -1102,6 +1102,11 @@ func (z *prepareReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Raced)
 	o = msgp.AppendBool(o, z.GaveWay)
+	o, err = z.Busy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Busy")
+		return
+	}
 	return
 }
 
@@ -1138,6 +1143,14 @@ func (z *prepareReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Busy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Busy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1152,7 +1165,7 @@ func (z *prepareReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *prepareReply) Msgsize() (s int) {
-	s = 1 + z.Vote.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Vote.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Busy.Msgsize()
 	return
 }
 
@@ -1430,6 +1443,67 @@ func (z *recordAge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recordAge) Msgsize() (s int) {
 	s = 1 + z.Pos.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reservationRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reservationRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reservationRequest) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.Since.Msgsize()
 	return
 }
 
@@ -1885,67 +1959,6 @@ func (z *transferReply) Msgsize() (s int) {
 	for za0002 := range z.Open {
 		s += 1 + z.Open[za0002].Client.Msgsize() + z.Open[za0002].Ino.Msgsize() + msgp.DurationSize
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *unreserveRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Name.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *unreserveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Name.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Since.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Since")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *unreserveRequest) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Since.Msgsize()
 	return
 }
 

@@ -41,6 +41,7 @@ type owner struct {
 
 	tiering           tiering
 	gaps              gaps
+	lines             lines
 	clearOuts         clearOuts
 	writeTurns        writeTurns
 	markSweep         markSweep

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -43,10 +44,10 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 	proposal := &commit.Proposal{
 		Impatient: true,
 		DryRun:    req.Rehearse,
-		Build: o.losingToHolds(func(t *namespace.Txn) (err error) {
+		Build: o.losingToHolds(req.Steps, func(t *namespace.Txn) (err error) {
 			var fresh bool
 			o.unclaim(req.Steps)
-			outranked := o.reserveNames(namesIn(req.Steps), req.Since)
+			outranked := cmp.Or(o.reserveNames(namesIn(req.Steps), req.Since), inodeTurns{o}.check(req.Steps, req.Since))
 			if intent, fresh, err = t.Prepare(req.Tx, req.Steps); fresh && outranked != nil && !req.Rehearse {
 				return outranked
 			}
@@ -66,7 +67,9 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 		}
 		return err
 	})
-	if errors.Is(err, namespace.ErrRaced) {
+	if busy, is := errors.AsType[*busyInodeError](err); is {
+		return &prepareReply{Raced: true, Busy: busy.ino}, nil
+	} else if errors.Is(err, namespace.ErrRaced) {
 		return &prepareReply{Raced: true, GaveWay: errors.Is(err, commit.ErrGaveWay)}, nil
 	}
 	if named := intent.Vote.Named.Ino; err == nil && named != 0 {
@@ -77,11 +80,13 @@ func (o *owner) prepare(ctx context.Context, req *prepareRequest) (*prepareReply
 
 // losingToHolds wraps the build of a transaction's record. A transaction has holds of its own, so waiting for another's
 // could deadlock. It loses the race instead, and claims the key for its next try.
-func (o *owner) losingToHolds(build func(*namespace.Txn) error) func(*namespace.Txn) error {
+func (o *owner) losingToHolds(steps []namespace.Step, build func(*namespace.Txn) error) func(*namespace.Txn) error {
 	return func(t *namespace.Txn) error {
 		err := build(t)
 		if held, is := err.(*namespace.HeldError); is { //nolint:errorlint // obstacles are returned bare
-			o.claim(held.Key)
+			if o.claim(held.Key); held.Key.Kind == fsop.KindAttr && namespace.NeedUnheld(steps, held.Key) {
+				return &busyInodeError{held.Key.Ino}
+			}
 			return namespace.ErrRaced
 		}
 		return err

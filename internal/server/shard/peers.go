@@ -23,7 +23,8 @@ var (
 	copyLeasesMethod = wire.Method[handoffRequest, wire.Empty]{ID: 629, Name: "copy-leases", Role: creds.Node, Lane: wire.Background}
 	transferMethod   = wire.Method[handoffRequest, transferReply]{ID: 606, Name: "yield", Role: creds.Node, Lane: wire.Bulk}
 
-	unreserveMethod = wire.Method[unreserveRequest, wire.Empty]{ID: 639, Name: "unreserve", Role: creds.Node}
+	awaitInodeMethod = wire.Method[reservationRequest, wire.Empty]{ID: 638, Name: "await-inode", Role: creds.Node}
+	unreserveMethod  = wire.Method[reservationRequest, wire.Empty]{ID: 639, Name: "unreserve", Role: creds.Node}
 )
 
 func (h *Host) servePeers() {
@@ -31,7 +32,11 @@ func (h *Host) servePeers() {
 	handle(h, prepareMethod, func(r *prepareRequest) ident.Shard { return r.Shard }, (*owner).prepare)
 	handle(h, finishMethod, func(r *finishRequest) ident.Shard { return r.Shard }, (*owner).finish)
 	handle(h, outcomeMethod, func(r *outcomeRequest) ident.Shard { return r.Tx.Coordinator }, (*owner).outcome)
-	handle(h, unreserveMethod, func(r *unreserveRequest) ident.Shard { return r.Name.Ino.Shard() }, (*owner).unreserve)
+	reservedOn := func(r *reservationRequest) ident.Shard { return r.Key.Ino.Shard() }
+	handle(h, unreserveMethod, reservedOn, (*owner).unreserve)
+	handle(h, awaitInodeMethod, reservedOn, func(o *owner, ctx context.Context, r *reservationRequest) (*wire.Empty, error) {
+		return &wire.Empty{}, inodeTurns{o}.await(ctx, r)
+	})
 	handle(h, storeNamesMethod, func(q *namespace.Question) ident.Shard { return q.Ino.Shard() }, (*owner).storeNames)
 	h.servePrefetches()
 	h.serveNearReads()

@@ -39,26 +39,27 @@ func (o *owner) reserveNames(names []fsop.Key, since fsop.Time) (err error) {
 	return err
 }
 
-// unreserveNames follows the last try of a change.
-func (o *owner) unreserveNames(req *namespace.Request) {
-	for _, name := range namesOf(req.Change) {
-		if end := (&unreserveRequest{Name: name, Since: req.Since}); name.Ino.Shard() == o.id {
+// unreserveAll follows the last try of a change. It takes the inodes for which that has waited.
+func (o *owner) unreserveAll(req *namespace.Request, inodes []fsop.Key) {
+	for _, key := range append(namesOf(req.Change), inodes...) {
+		if end := (&reservationRequest{Key: key, Since: req.Since}); key.Ino.Shard() == o.id {
 			_, _ = o.unreserve(o.ctx, end)
 		} else {
 			go func() {
 				ctx, cancel := context.WithTimeout(o.ctx, reserveFor)
 				defer cancel()
-				_, _ = ask(ctx, o.host, unreserveMethod, name.Ino.Shard(), end) // it runs out by itself too
+				_, _ = ask(ctx, o.host, unreserveMethod, key.Ino.Shard(), end) // it runs out by itself too
 			}()
 		}
 	}
 }
 
-func (o *owner) unreserve(_ context.Context, req *unreserveRequest) (*wire.Empty, error) {
+func (o *owner) unreserve(_ context.Context, req *reservationRequest) (*wire.Empty, error) {
+	o.lines.kept(req.Key, req.Since).leave()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.transactions.reserved[req.Name].since == req.Since {
-		delete(o.transactions.reserved, req.Name)
+	if o.transactions.reserved[req.Key].since == req.Since {
+		delete(o.transactions.reserved, req.Key)
 	}
 	return &wire.Empty{}, nil
 }

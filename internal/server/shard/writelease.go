@@ -113,13 +113,15 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 
 // viewBytes runs a read that tells a client of a file's bytes. It first recalls any other client's write lease on the file.
 func (o *owner) viewBytes(ctx context.Context, read func(commit.View) error) error {
+	rival := rival{owner: o}
+	defer rival.leave()
 	for {
 		err := o.commits.View(ctx, read)
 		leased, is := errors.AsType[*namespace.WriteLeasedError](err)
 		if !is {
 			return err
 		}
-		if err := o.recall(ctx, leased.Lease); err != nil {
+		if err := rival.recallInTurn(ctx, leased.Lease); err != nil {
 			return err
 		}
 	}
