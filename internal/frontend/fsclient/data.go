@@ -205,11 +205,10 @@ func (c *Client) fetch(name chunk.Name, ref fsop.ChunkRef, e *extent, fresh bool
 		if e.isCounted() && c.data.disk == nil {
 			lent = &e.buffer
 		}
-		if rest.data = c.via.Read(c.life, name, ref, rest.from, rest.to, lent); rest.data == nil {
-			arrived := c.via.TimeNodes(lacking.Len())
-			c.fetchFromNodes(name, rest, fresh, lent)
-			arrived()
-		}
+		rest.data, rest.err = c.via.Read(c.life, name, ref, rest.from, rest.to, lent, func(ctx context.Context) ([]byte, error) {
+			c.fetchFromNodes(ctx, name, rest, fresh, lent)
+			return rest.data, rest.err
+		})
 		switch e.err = rest.err; {
 		case e.err != nil:
 			c.log.Debug("a read from the nodes' caches failed", "error", e.err)
@@ -239,8 +238,8 @@ func growStack() {
 }
 
 // fetchFromNodes sets the data or the error of an extent that no reader waits for.
-func (c *Client) fetchFromNodes(name chunk.Name, e *extent, fresh bool, lent *wire.Lent) {
-	ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
+func (c *Client) fetchFromNodes(ctx context.Context, name chunk.Name, e *extent, fresh bool, lent *wire.Lent) {
+	ctx, cancel := c.wire.WithIdleTimeout(ctx, fetchTimeout)
 	defer cancel()
 	size := e.to - e.from
 	if fresh {

@@ -113,24 +113,67 @@ func (c *Client) Close() {
 	c.retrying.Wait()
 }
 
-// Read returns a range of blocks of a chunk, verified, or nil if the nodes must be asked. lent is as in wire.Method.Borrow.
-func (c *Client) Read(ctx context.Context, name chunk.Name, ref fsop.ChunkRef, from, to int, lent *wire.Lent) []byte {
+// FromNodes is a client's other way to a range of a chunk.
+type FromNodes func(context.Context) ([]byte, error)
+
+// Read returns a range of blocks of a chunk, verified. lent is as in wire.Method.Borrow. If no cache gives the bytes, it turns to the nodes.
+func (c *Client) Read(ctx context.Context, name chunk.Name, ref fsop.ChunkRef, from, to int, lent *wire.Lent, fromNodes FromNodes) ([]byte, error) {
 	if c == nil {
-		return nil
+		return fromNodes(ctx)
 	}
 	req := &cache.SiteRequest{Name: name, Length: ref.Length, Fresh: ref.Fresh, From: uint32(from), To: uint32(to)}
-	chosen := c.best(name, false)
-	if first := c.best(name, true); first != chosen {
+	var refusal error
+	chosen := c.choose(req)
+	if chosen != nil {
+		var data []byte
+		if data, refusal = c.readFrom(ctx, chosen, req, lent); data != nil {
+			c.hitBytes.Add(uint64(len(data)))
+			return data, nil
+		}
+	}
+	c.misses.Add(1)
+	if isAboutChunk(refusal) {
+		return c.timeNodes(ctx, to-from, fromNodes)
+	}
+	data, viaNodes, err := c.race(ctx, req, fromNodes)
+	if viaNodes && errors.Is(refusal, cache.ErrOverdue) { // Only now is it clear that the cache was at fault, and not the bucket.
+		c.fail(chosen, refusal)
+	}
+	return data, err
+}
+
+// choose returns the working cache for a request, or nil. A failed one that would be better is tried in the background.
+func (c *Client) choose(req *cache.SiteRequest) *site {
+	chosen := c.best(req.Name, false)
+	if first := c.best(req.Name, true); first != chosen {
 		c.retry(first, req)
 	}
-	var data []byte
-	if chosen != nil {
-		data = c.readFrom(ctx, chosen, req, lent)
+	return chosen
+}
+
+// race reads from the nodes. If they take long it also asks any cache that works by then, since that may have what they must
+// get from a bucket that is down.
+func (c *Client) race(ctx context.Context, req *cache.SiteRequest, fromNodes FromNodes) (data []byte, viaNodes bool, _ error) {
+	ctx, decided := context.WithCancel(ctx)
+	var cached []byte
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for err := error(nil); cached == nil && !isAboutChunk(err) && clock.Sleep(ctx, retryEvery) == nil; {
+			if at := c.choose(req); at != nil {
+				cached, err = c.readFrom(ctx, at, req, nil)
+			}
+		}
+		if cached != nil {
+			decided()
+		}
+	})
+	data, err := c.timeNodes(ctx, int(req.To-req.From), fromNodes)
+	decided()
+	if asking.Wait(); err != nil && cached != nil {
+		c.hitBytes.Add(uint64(len(cached)))
+		return cached, false, nil
 	}
-	if c.hitBytes.Add(uint64(len(data))); data == nil {
-		c.misses.Add(1)
-	}
-	return data
+	return data, err == nil, err
 }
 
 // Expect has a cache fetch a chunk that will probably be read soon. It reports whether there is a working cache for that.
@@ -215,7 +258,7 @@ func (c *Client) retry(at *site, req *cache.SiteRequest) {
 	if !c.closed {
 		c.retrying.Go(func() {
 			defer at.trying.Store(false)
-			c.readFrom(context.Background(), at, req, nil)
+			_, _ = c.readFrom(context.Background(), at, req, nil) // That notes whether it works.
 		})
 	}
 }
@@ -246,12 +289,12 @@ func (c *Client) ask(ctx context.Context, at *site, req *cache.SiteRequest, lent
 	return data, err
 }
 
-func (c *Client) readFrom(ctx context.Context, at *site, req *cache.SiteRequest, lent *wire.Lent) (data []byte) {
+// readFrom may return both bytes and the reason why their cache is now passed by.
+func (c *Client) readFrom(ctx context.Context, at *site, req *cache.SiteRequest, lent *wire.Lent) (data []byte, err error) {
 	c.noteRevoked()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(at.spell.Load(), cancel)()
-	var err error
 	for data == nil && err == nil {
 		data, err = c.ask(ctx, at, req, lent)
 	}
@@ -264,10 +307,19 @@ func (c *Client) readFrom(ctx context.Context, at *site, req *cache.SiteRequest,
 		if at.failing.Swap(false) {
 			c.log.Info("a site cache works again", "addr", at.addr)
 		}
-	case ctx.Err() != nil, wire.Is(err, wire.Stale), wire.Is(err, wire.Corrupt), wire.Is(err, wire.Posix): // These are about the chunk.
-	case !at.failing.Swap(true):
-		at.triedAt.Store(int64(c.clock.Now()))
-		c.log.Warn("a site cache has failed, so reads pass it by until it works again", "addr", at.addr, "cause", err)
+	case ctx.Err() == nil && !isAboutChunk(err) && !errors.Is(err, cache.ErrOverdue):
+		c.fail(at, err)
 	}
-	return data
+	return data, err
+}
+
+func isAboutChunk(err error) bool {
+	return wire.Is(err, wire.Stale) || wire.Is(err, wire.Corrupt) || wire.Is(err, wire.Posix)
+}
+
+func (c *Client) fail(at *site, cause error) {
+	if !at.failing.Swap(true) {
+		at.triedAt.Store(int64(c.clock.Now()))
+		c.log.Warn("a site cache has failed, so reads pass it by until it works again", "addr", at.addr, "cause", cause)
+	}
 }

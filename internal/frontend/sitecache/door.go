@@ -33,6 +33,8 @@ const (
 	forgetFrom = 1 << 12
 )
 
+var errNoWord = wire.Errorf(wire.Unreachable, "the cluster does not answer it")
+
 // door decides whom the cache serves. It knows no rule itself, and asks the nodes.
 type door struct {
 	router   *route.Router
@@ -146,6 +148,9 @@ func (d *door) ask(ctx context.Context, caller *cache.SiteCaller) error {
 		d.complain.Do(func() {
 			d.log.Warn("the cluster has not let this cache serve a client", "client", caller.Name, "cause", err)
 		})
+	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errNoWord
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package sitecache
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -67,15 +68,13 @@ func (c *Client) isSlow(at *site) bool {
 	return own > slowByte && own > nodesGain*c.nodes.perByte(now)
 }
 
-// TimeNodes precedes a read that goes past the caches, and returns what must follow that.
-func (c *Client) TimeNodes(bytes int) (arrived func()) {
-	if c == nil {
-		return func() {}
-	}
+// timeNodes makes a read that goes past the caches. One that fails, as in an outage of the bucket, says nothing of their pace.
+func (c *Client) timeNodes(ctx context.Context, bytes int, fromNodes FromNodes) ([]byte, error) {
 	queued, began := c.nodes.begin(bytes), c.clock.Now()
-	return func() {
-		now := c.clock.Now()
-		c.nodes.end(bytes)
+	defer c.nodes.end(bytes)
+	data, err := fromNodes(ctx)
+	if now := c.clock.Now(); err == nil {
 		c.nodes.note(queued, now.Sub(began), now)
 	}
+	return data, err
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -69,7 +70,7 @@ func NewServer(o Options) (*Server, error) {
 	s.router.PreconnectAsClient(func(string) {})
 	s.door = newDoor(&o, s.router, s.client)
 	nodes := cache.NewReader(cache.ReaderOptions{Router: s.router, Client: s.client, Random: o.Random, Far: func() bool { return true }})
-	s.store = newStore(diskcache.Open(o.Disk, o.Log), nodes, o.Clock)
+	s.store = newStore(diskcache.Open(o.Disk, o.Log), nodes, s.client, o.Clock)
 	s.server.Confine(s.door.isIn)
 	cache.AnswerPings(s.server)
 	cache.SiteRead.Handle(s.server, s.read)
@@ -119,8 +120,10 @@ func (s *Server) read(ctx context.Context, _ creds.Identity, req *cache.SiteRequ
 	if req.From >= req.To || req.To > req.Length || req.From%diskcache.BlockSize != 0 || req.To%diskcache.BlockSize != 0 && req.To != req.Length {
 		return nil, nil, wire.Errorf(wire.Invalid, "bytes %d to %d are no range of blocks of %v", req.From, req.To, req.Name)
 	}
-	began := s.store.clock.Now()
-	if err := s.admit(ctx, req); err != nil {
+	began, flow := s.store.clock.Now(), s.client.Flow().Received
+	if err := s.admit(ctx, req); errors.Is(err, errNoWord) && s.client.Flow().Received != flow {
+		return &cache.SiteReply{Coming: true}, nil, nil // The nodes' word is late because the link is full.
+	} else if err != nil {
 		return nil, nil, err
 	}
 	reply := &cache.SiteReply{Waited: s.store.clock.Now().Sub(began)}

@@ -2,6 +2,7 @@ package sitecache
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,8 @@ import (
 
 const (
 	// pieceSize is the aligned part of a chunk that crosses the link as one.
-	pieceSize    = 256 << 10
+	pieceSize = 256 << 10
+	// fetchTimeout does not count the time in which the link is full.
 	fetchTimeout = 30 * time.Second
 	// mostComing bounds the bytes on their way. Nothing is fetched ahead beyond mostAhead of them, or on a thin link far fewer.
 	mostComing, mostAhead = 256 << 20, 24 << 20
@@ -33,6 +35,7 @@ const (
 type store struct {
 	disk            *diskcache.Cache
 	nodes           *cache.Reader
+	link            *wire.Client // of nodes
 	clock           clock.Clock
 	room, aheadTurn *semaphore.Weighted
 	inflow          cache.Inflow
@@ -65,9 +68,9 @@ type piece struct {
 	err  error
 }
 
-func newStore(disk *diskcache.Cache, nodes *cache.Reader, clock clock.Clock) *store {
+func newStore(disk *diskcache.Cache, nodes *cache.Reader, link *wire.Client, clock clock.Clock) *store {
 	s := &store{
-		disk: disk, nodes: nodes, clock: clock, room: semaphore.NewWeighted(mostComing), aheadTurn: semaphore.NewWeighted(1),
+		disk: disk, nodes: nodes, link: link, clock: clock, room: semaphore.NewWeighted(mostComing), aheadTurn: semaphore.NewWeighted(1),
 		landed: make(chan struct{}, 1),
 		pieces: map[pieceID]*piece{}, loading: map[chunk.Name]bool{},
 	}
@@ -94,20 +97,23 @@ func piecesOf(req *cache.SiteRequest, of diskcache.Range) (ids []pieceID) {
 func (s *store) read(ctx context.Context, req *cache.SiteRequest, reply *cache.SiteReply) ([]byte, error) {
 	want, seenBefore := diskcache.Range{From: int(req.From), To: int(req.To)}, s.disk.HasSomeOf(req.Name)
 	data, lacking := s.disk.Read(req.Name, want)
-	var coming []*piece
-	for _, id := range piecesOf(req, lacking) {
-		p, err := s.start(ctx, id, req.Fresh, true)
-		if err != nil {
-			return nil, err
-		}
-		coming = append(coming, p)
+	if lacking.Len() == 0 {
+		return data, nil
 	}
-	if seenBefore && len(coming) > 0 { // The rest of a chunk takes less time than one more miss.
+	ctx, stop := s.untilOthersArrive(ctx)
+	defer stop()
+	began := s.clock.Now()
+	coming, err := s.startAll(ctx, req, lacking)
+	if seenBefore && err == nil { // The rest of a chunk takes less time than one more miss.
 		s.loadInBackground(*req)
 	}
-	began := s.clock.Now()
-	if arrived, err := s.awaitAWhile(ctx, coming); !arrived {
-		reply.Coming = true
+	for i := 0; i < len(coming) && err == nil; i++ {
+		err = coming[i].await(ctx)
+	}
+	// A piece whose own time has run out says nothing about the cache, and the next request starts it again.
+	if reply.Coming = err != nil && (errors.Is(context.Cause(ctx), errQueued) || errors.Is(err, context.DeadlineExceeded)); reply.Coming {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if reply.Waited += s.clock.Now().Sub(began); data == nil {
@@ -120,29 +126,30 @@ func (s *store) read(ctx context.Context, req *cache.SiteRequest, reply *cache.S
 	return data, nil
 }
 
-// awaitAWhile returns early if the pieces are slow to come while others arrive. If nothing does, the reader's patience runs out.
-func (s *store) awaitAWhile(ctx context.Context, coming []*piece) (arrived bool, _ error) {
-	if len(coming) == 0 {
-		return true, nil
-	}
-	fetched, tick := s.fetchedBytes.Load(), time.NewTicker(answerWithin)
-	defer tick.Stop()
-	for len(coming) > 0 {
-		select {
-		case <-coming[0].done:
-			if err := coming[0].err; err != nil {
-				return false, err
-			}
-			coming = coming[1:]
-		case <-tick.C:
-			if s.fetchedBytes.Load() != fetched {
-				return false, nil
-			}
-		case <-ctx.Done():
-			return false, context.Cause(ctx)
+func (s *store) startAll(ctx context.Context, req *cache.SiteRequest, lacking diskcache.Range) (coming []*piece, _ error) {
+	for _, id := range piecesOf(req, lacking) {
+		p, err := s.start(ctx, id, req.Fresh, true)
+		if err != nil {
+			return nil, err
 		}
+		coming = append(coming, p)
 	}
-	return true, nil
+	return coming, nil
+}
+
+var errQueued = errors.New("the bytes wait behind others")
+
+// untilOthersArrive ends a read's wait after a while in which the link has brought bytes, so that the reader learns that the cache
+// is at work. If nothing arrives, the reader's patience runs out.
+func (s *store) untilOthersArrive(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	fetched, link := s.fetchedBytes.Load(), s.link.Downlink()
+	watching := time.AfterFunc(answerWithin, func() {
+		for s.fetchedBytes.Load() == fetched && !link.IsFull() && clock.Sleep(ctx, answerWithin) == nil {
+		}
+		cancel(errQueued)
+	})
+	return ctx, func() { watching.Stop(); cancel(nil) }
 }
 
 // loadInBackground does nothing while the link is busy with such work.
@@ -258,7 +265,7 @@ func (s *store) start(ctx context.Context, id pieceID, fresh, keep bool) (*piece
 }
 
 func (s *store) fetch(p *piece, fresh, keep bool) {
-	ctx, cancel := context.WithTimeout(s.life, fetchTimeout)
+	ctx, cancel := s.link.WithIdleTimeout(s.life, fetchTimeout)
 	defer cancel()
 	if fresh {
 		p.data = s.nodes.ReadFresh(ctx, p.name, p.From, p.Len(), nil)

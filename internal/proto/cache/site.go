@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
@@ -87,7 +88,16 @@ func NewSiteWatchdog(client *wire.Client) SiteWatchdog {
 	return SiteWatchdog{newWatchdog(context.Background(), client, nil)}
 }
 
-// Call gives a call up once its cache has been silent for a third of a second, or has taken 6 s.
+// ErrOverdue ends a call to a cache that does answer its pings.
+var ErrOverdue = errors.New("it gets nothing from the cluster")
+
+// Call gives a call up once its cache has been silent for a third of a second, or with ErrOverdue once it has taken 6 s.
 func (w SiteWatchdog) Call(ctx context.Context, addr string, call func(context.Context) error) error {
-	return w.watchdog.call(ctx, addr, 2, call)
+	return w.watchdog.call(ctx, addr, 2, func(ctx context.Context) error {
+		err := call(ctx)
+		if err != nil && wire.Is(context.Cause(ctx), wire.Busy) {
+			return ErrOverdue
+		}
+		return err
+	})
 }

@@ -62,12 +62,8 @@ func (w *watchdog) callIn(ctx context.Context, addr string, lane wire.Lane, stre
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	watching := time.AfterFunc(pingAfter, func() {
-		ctx, cancel := w.client.WithPatience(ctx, addr, lane, callTimeout*time.Duration(stretch))
+		ctx, cancel, silence := w.patience(ctx, addr, lane, stretch)
 		defer cancel()
-		silence := slowPingThreshold * time.Duration(stretch)
-		if w.far != nil && w.far() {
-			silence += farSilence
-		}
 		for was := w.inService(addr); ctx.Err() == nil; {
 			if was && !w.inService(addr) || w.silent(ctx, addr, silence) {
 				giveUp(wire.Errorf(wire.Unreachable, "cache node %s does not answer", addr))
@@ -84,6 +80,18 @@ func (w *watchdog) callIn(ctx context.Context, addr string, lane wire.Lane, stre
 		w.mark(w.node(addr), true)
 	}
 	return err
+}
+
+// patience returns the limits on a call's time and on its node's silence. A far client's connections share one link, on which
+// one that has lost packets can stand still for seconds while the others fill it.
+func (w *watchdog) patience(ctx context.Context, addr string, lane wire.Lane, stretch int) (_ context.Context, cancel context.CancelFunc, silence time.Duration) {
+	limit, silence := callTimeout*time.Duration(stretch), slowPingThreshold*time.Duration(stretch)
+	if w.far != nil && w.far() {
+		ctx, cancel = w.client.WithIdleTimeout(ctx, limit)
+		return ctx, cancel, silence + farSilence
+	}
+	ctx, cancel = w.client.WithPatience(ctx, addr, lane, limit)
+	return ctx, cancel, silence
 }
 
 // inService reports whether the table has the node, and does not call it slow. Bytes that trickle from one that has just been
