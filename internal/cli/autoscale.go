@@ -46,7 +46,8 @@ autoscaler was killed during a --stop, and now has another host name, user or TM
 what is left of the command, and run "shoal node drain --undo".
 
 The autoscaler keeps the last steady node of each zone, starts no name that you have drained, and does nothing while the
-cluster is stopped. It also stops surplus machines whose nodes have never joined, or have left.
+cluster is stopped. It also stops surplus machines whose nodes have never joined, or have left. When it starts, it keeps
+the nodes that it finds, and gives machines that may be booting --join-timeout to join.
 
 With --resize-command, --min is the number of steady nodes, which it leaves alone. The rest are a group of spot machines
 in each zone. The shell runs the command with SHOAL_ZONE and SHOAL_SIZE set, and it must give that zone's group that many
@@ -156,14 +157,20 @@ const resizeFlag = "resize-command"
 type localFleet struct {
 	*devcluster.Cluster
 	reached, firstSpot int
+	inCharge           bool
 }
 
-func (f *localFleet) Size(status *admin.Status) int { return len(status.Nodes) }
+func (f *localFleet) Inherited(status *admin.Status) int {
+	if f.inCharge {
+		return 0
+	}
+	return len(status.Nodes)
+}
 
 func (*localFleet) Wait() {}
 
 func (f *localFleet) Resize(ctx context.Context, _ *admin.Status, size int) (err error) {
-	if size != f.reached {
+	if f.inCharge = true; size != f.reached {
 		ctx, cancel := context.WithTimeout(ctx, autoscale.ResizeTimeout)
 		defer cancel()
 		f.reached = 0

@@ -67,6 +67,8 @@ type Status struct {
 	// Awaited lists the names that are neither among the nodes nor drained, and whose machines may run: they have been
 	// started, have left in a stop or on a signal, or were down for so long that they are forgotten.
 	Awaited []ident.NodeName `json:"awaited,omitempty"`
+	// Booting lists those of them that an autoscaler has started.
+	Booting []ident.NodeName `json:"booting,omitempty"`
 	// Claimed has the place of the autoscaler that is terminating a drained name's machine, or was when it was killed.
 	Claimed map[ident.NodeName]string `json:"claimed,omitempty"`
 	Nodes   []NodeStatus              `json:"nodes"`
@@ -194,7 +196,8 @@ func (s *sight) status() *Status {
 		ACLs:                  s.Policy.ACLs,
 		AuditLog:              s.Policy.Audit,
 		Slowed:                s.slowed(),
-		Awaited:               s.awaited(),
+		Awaited:               s.absent(slices.Concat(s.Booting, s.Left)),
+		Booting:               s.absent(s.Booting),
 		Claimed:               s.claimed(),
 		Problems:              append([]string{}, s.problems(health)...),
 		Waiting:               append([]string{}, s.waits()...),
@@ -263,8 +266,9 @@ func (s *sight) uncountedShards() (count int) {
 	return count
 }
 
-func (s *sight) awaited() []ident.NodeName {
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Booting, s.Left)))), func(name ident.NodeName) bool {
+// absent returns those of some names that are neither nodes nor drained.
+func (s *sight) absent(names []ident.NodeName) []ident.NodeName {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name ident.NodeName) bool {
 		return s.NodeByName(name) != nil || slices.Contains(s.Barred, name)
 	})
 }

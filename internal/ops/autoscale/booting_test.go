@@ -2,6 +2,7 @@ package autoscale_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -59,4 +60,42 @@ func TestAMachineThatIsStillBootingDoesNotUndoAStop(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestartedAutoscalerLetsNamedMachinesBoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		log, began := slog.New(slog.DiscardHandler), time.Now()
+		var drained time.Duration
+		fleet := &autoscale.Machines{
+			Prefix: "n", Zones: simcluster.Zones, JoinTimeout: 5 * time.Minute, Log: log,
+			Start: func(context.Context, ident.NodeName, ident.Zone) error { return nil },
+			Stop:  func(context.Context, ident.NodeName, ident.Zone) error { return nil },
+			Drain: func(context.Context, ...ident.NodeName) error {
+				drained = time.Since(began)
+				cancel()
+				return ctx.Err()
+			},
+		}
+		err := autoscale.Run(ctx, autoscale.Options{
+			Policy: autoscale.Policy{Zones: 3, Min: 3, Max: 30, NodeLoad: 100, ShrinkAfter: 20 * time.Minute},
+			Fleet:  fleet, Every: time.Second, Log: log,
+			Status: func(context.Context) (*admin.Status, error) {
+				status := &admin.Status{Healthy: true, State: config.Running.String()}
+				for i := range 6 {
+					if name := ident.NodeName(fmt.Sprint("n", i)); i < 3 || time.Since(began) > time.Minute {
+						status.Nodes = append(status.Nodes, admin.NodeStatus{Name: name, Zone: simcluster.Zones[i%3], State: config.Active.String()})
+					} else {
+						status.Awaited = append(status.Awaited, name)
+						status.Booting = status.Awaited
+					}
+				}
+				return status, nil
+			},
+		})
+		if err != nil || drained < 20*time.Minute {
+			t.Errorf("the first drain comes after %v, and the error is %v", drained, err)
+		}
+	})
 }

@@ -23,7 +23,8 @@ type Groups struct {
 	JoinTimeout time.Duration
 	Log         *slog.Logger
 
-	groups map[ident.Zone]*group
+	groups       map[ident.Zone]*group // It is nil until the first Set.
+	healthySince time.Time
 }
 
 type group struct {
@@ -33,37 +34,55 @@ type group struct {
 	since   time.Time // when Set last ended, or the group was last seen with that size
 }
 
-func running(status *admin.Status, zone ident.Zone) (count int) {
+// spotNodes counts those of a zone that are staying.
+func spotNodes(status *admin.Status, zone ident.Zone, evenDown bool) (count int) {
 	for _, n := range status.Nodes {
-		if n.Spot && n.Zone == zone && !n.Leaving && n.State != config.Down.String() {
+		if n.Spot && n.Zone == zone && !n.Leaving && (evenDown || n.State != config.Down.String()) {
 			count++
 		}
 	}
 	return count
 }
 
-// Size implements Fleet. It goes by the largest group, so that one zone's shortage of machines shrinks no other.
-func (g *Groups) Size(status *admin.Status) int {
+// Inherited implements Fleet. It goes by the largest group, so that one zone's shortage of machines shrinks no other.
+// In a cluster that is not healthy, a node that does not answer may well have its machine.
+func (g *Groups) Inherited(status *admin.Status) int {
+	if g.groups != nil {
+		return 0
+	}
 	largest := 0
 	for _, zone := range g.Zones {
-		largest = max(largest, running(status, zone))
+		largest = max(largest, spotNodes(status, zone, !status.Healthy))
 	}
 	return g.Steady + largest*len(g.Zones)
+}
+
+// mayTakeCharge reports whether the first Set is due. The sizes that an earlier process has left are unknown, and its machines
+// may be booting, so a Set of what is to be seen could end them. That waits until they have had their time to join.
+func (g *Groups) mayTakeCharge(status *admin.Status, size int) bool {
+	if !status.Healthy || g.healthySince.IsZero() {
+		g.healthySince = time.Now()
+	}
+	inherited := g.Inherited(status)
+	return size > inherited || status.Healthy && (size < inherited || time.Since(g.healthySince) >= g.JoinTimeout)
 }
 
 // Resize implements Fleet. It waits for no Set, so a slow zone holds up no other, and a later round returns its error.
 func (g *Groups) Resize(ctx context.Context, status *admin.Status, size int) (err error) {
 	if g.groups == nil {
+		if !g.mayTakeCharge(status, size) {
+			return nil
+		}
 		g.groups = map[ident.Zone]*group{}
 	}
 	wanted := (size - g.Steady) / len(g.Zones)
 	for _, zone := range g.Zones {
-		gr, has := g.groups[zone], running(status, zone)
+		gr, has := g.groups[zone], spotNodes(status, zone, false)
 		if gr != nil {
 			err = errors.Join(err, gr.collect())
 		}
 		switch {
-		case gr == nil: // Nobody knows what size an earlier process has left.
+		case gr == nil:
 		case gr.outcome != nil:
 			continue
 		case gr.size != wanted, gr.failed && time.Since(gr.since) >= failurePause:

@@ -15,11 +15,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/autoscale"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 // withSpots returns a status with a steady node and a dead spot node in each zone, and a living spot node for each letter.
 func withSpots(zones string) *admin.Status {
-	var status admin.Status
+	status := admin.Status{Healthy: true, State: config.Running.String()}
 	for _, zone := range []ident.Zone{"a", "b", "c"} {
 		status.Nodes = append(status.Nodes, admin.NodeStatus{Zone: zone, State: "active"}, admin.NodeStatus{Zone: zone, State: "down", Spot: true})
 	}
@@ -58,7 +59,7 @@ func TestGroupsAreToldTheirSizesUntilTheyHaveThem(t *testing.T) {
 			}
 			calls = nil
 		}
-		if size := groups.Size(withSpots("aab")); size != 9 {
+		if size := groups.Inherited(withSpots("aab")); size != 9 {
 			t.Errorf("with two nodes in the largest group, the size is %d", size)
 		}
 		rounds("at the start", time.Hour, "", 3, "a0 b0 c0", false)
@@ -82,4 +83,59 @@ func TestGroupsAreToldTheirSizesUntilTheyHaveThem(t *testing.T) {
 		rounds("once that is given up", time.Hour, "", 3, "a0", true)
 		groups.Wait()
 	})
+}
+
+// sizesAfterARestart runs a new autoscaler under a load that fits two spot nodes in each zone, and returns what it asks for.
+func sizesAfterARestart(t *testing.T, length time.Duration, statusAt func(time.Duration) *admin.Status) (sizes []int) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		log, began := slog.New(slog.DiscardHandler), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		defer cancel()
+		groups := &autoscale.Groups{Steady: 3, Zones: []ident.Zone{"a", "b", "c"}, JoinTimeout: 5 * time.Minute, Log: log}
+		groups.Set = func(_ context.Context, _ ident.Zone, size int) error {
+			mu.Lock()
+			defer mu.Unlock()
+			sizes = append(sizes, size)
+			return nil
+		}
+		err := autoscale.Run(ctx, autoscale.Options{
+			Policy: autoscale.Policy{Zones: 3, Min: 3, Max: 30, NodeLoad: 100, GrowAfter: 10 * time.Minute, ShrinkAfter: 20 * time.Minute},
+			Fleet:  groups, Every: time.Second, Log: log,
+			Status: func(context.Context) (*admin.Status, error) {
+				status := statusAt(time.Since(began))
+				status.Load = 600
+				return status, nil
+			},
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	return slices.Compact(sizes)
+}
+
+func TestARestartedAutoscalerEndsNoMachineThatItCannotSee(t *testing.T) {
+	const full = "aaabbbccc"
+	outage := func(at time.Duration) *admin.Status {
+		status := withSpots(full)
+		if status.Nodes = slices.DeleteFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.State == "down" }); at < 8*time.Minute {
+			status.Healthy = false
+			for i := range status.Nodes {
+				status.Nodes[i].State = "down"
+			}
+		}
+		return status
+	}
+	booting := func(at time.Duration) *admin.Status {
+		return withSpots(full[:min(int(at/(20*time.Second)), len(full))])
+	}
+	for name, statusAt := range map[string]func(time.Duration) *admin.Status{"in an outage": outage, "while machines boot": booting} {
+		if sizes := sizesAfterARestart(t, 19*time.Minute, statusAt); !slices.Equal(sizes, []int{3}) {
+			t.Errorf("%s it asks for %v before --shrink-after has passed", name, sizes)
+		}
+		if sizes := sizesAfterARestart(t, time.Hour, statusAt); !slices.Equal(sizes, []int{3, 2}) {
+			t.Errorf("%s it asks for %v in all", name, sizes)
+		}
+	}
 }

@@ -47,9 +47,10 @@ type Machines struct {
 	Log      *slog.Logger
 
 	actions  []*action
-	startDue map[int]time.Time // for each wanted number whose node is not up
-	joinDue  map[int]time.Time // for each spot number that has been started, until its node is listed
-	stopDue  map[int]time.Time // for each number whose drain has begun, until Stop has succeeded
+	startDue map[int]time.Time            // for each wanted number whose node is not up
+	joinDue  map[int]time.Time            // for each spot number that has been started, until its node is listed
+	stopDue  map[int]time.Time            // for each number whose drain has begun, until Stop has succeeded
+	booting  map[ident.NodeName]time.Time // for each name that was booting at the first Resize, until its node is listed
 	// unstopped has the numbers whose drain no Stop has followed with success. Their machines may be up without a node.
 	unstopped map[int]bool
 	withheld  []ident.NodeName          // as last logged
@@ -90,21 +91,27 @@ func (m *Machines) nodes(status *admin.Status) map[int]admin.NodeStatus {
 	return nodes
 }
 
-// Size implements Fleet. It counts up to the highest number that is staying, so that a gap drains nothing.
-func (m *Machines) Size(status *admin.Status) (size int) {
+// Inherited implements Fleet. It counts up to the highest number that is staying, so that a gap drains nothing.
+func (m *Machines) Inherited(status *admin.Status) (size int) {
 	for number, n := range m.nodes(status) {
-		if !n.Leaving {
+		if !n.Leaving && (m.startDue == nil || m.mayBeBooting(n.Name)) {
 			size = max(size, number+1)
 		}
 	}
 	return size
 }
 
+// mayBeBooting reports whether an earlier process may have started a node's machine, which has not had its time to join.
+func (m *Machines) mayBeBooting(name ident.NodeName) bool { return time.Now().Before(m.booting[name]) }
+
 // Resize implements Fleet. It calls Stop only for a name that it has just seen drained.
 func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) error {
 	if m.startDue == nil {
 		m.startDue, m.stopDue, m.unstopped = map[int]time.Time{}, map[int]time.Time{}, map[int]bool{}
-		m.joinDue = map[int]time.Time{}
+		m.joinDue, m.booting = map[int]time.Time{}, map[ident.NodeName]time.Time{}
+		for _, name := range status.Booting {
+			m.booting[name] = time.Now().Add(m.JoinTimeout)
+		}
 		m.doomed = slices.Clone(status.Parked) // by an earlier process, which may not have stopped them
 		for _, name := range status.Parked {
 			if number, ours := m.number(name); ours {
@@ -118,6 +125,7 @@ func (m *Machines) Resize(ctx context.Context, status *admin.Status, size int) e
 		return !slices.Contains(status.Parked, name) || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.Name == name })
 	})
 	for number, n := range nodes {
+		delete(m.booting, n.Name)
 		m.unstopped[number] = slices.Contains(status.Parked, n.Name) // it exits once it has drained
 	}
 	// A node that is back, or is wanted back, has a journal that may be needed again.
@@ -222,7 +230,7 @@ func (m *Machines) surplus(status *admin.Status, size int) (numbers []int) {
 		numbers = append(numbers, number)
 	}
 	for _, name := range status.Awaited { // its machine may run, though the node has never joined or has been forgotten
-		if number, ours := m.number(name); ours && number >= size && status.Healthy {
+		if number, ours := m.number(name); ours && number >= size && status.Healthy && !m.mayBeBooting(name) {
 			numbers = append(numbers, number)
 		}
 	}

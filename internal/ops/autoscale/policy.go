@@ -79,6 +79,14 @@ func NewDecider(policy Policy, nodes int) *Decider {
 	return &Decider{Policy: policy, size: policy.fit(float64(nodes))}
 }
 
+// raiseTo takes in nodes that were not to be seen at the start. They then leave only by the usual rule.
+func (d *Decider) raiseTo(nodes int) {
+	if size := d.fit(float64(nodes)); size > d.size {
+		d.size = size
+		d.Forget()
+	}
+}
+
 // Forget starts the waits afresh, after a time without readings that can be trusted.
 func (d *Decider) Forget() { d.more, d.fewer = nil, nil }
 

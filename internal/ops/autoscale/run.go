@@ -15,8 +15,8 @@ const ResizeTimeout = 5 * time.Minute
 
 // Fleet is the machines that run the nodes.
 type Fleet interface {
-	// Size counts the fleet's nodes in a status.
-	Size(*admin.Status) int
+	// Inherited counts the nodes that an earlier process may have asked for, and of which Resize has yet to take charge.
+	Inherited(*admin.Status) int
 	// Resize works towards that many nodes. It is called at every round, also with the size that it has reached.
 	Resize(ctx context.Context, status *admin.Status, size int) error
 	// Wait returns once all that Resize has begun is over.
@@ -39,13 +39,14 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer o.Fleet.Wait()
-	size := o.Fleet.Size(status)
+	size := o.Fleet.Inherited(status)
 	decider := NewDecider(o.Policy, size)
 	o.Log.Info("following the cluster", "cluster", status.Cluster, "nodes", size)
 	for {
 		if err != nil || status.State != config.Running.String() { // a cluster that is being stopped needs no machines
 			decider.Forget()
 		} else {
+			decider.raiseTo(o.Fleet.Inherited(status))
 			if next := decider.Decide(time.Now(), float64(status.Load), status.Healthy); next != size {
 				o.Log.Info("resizing", "from", size, "to", next, "load", status.Load)
 				size = next
