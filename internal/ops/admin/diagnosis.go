@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -110,7 +112,7 @@ func (s *sight) problems(health planner.Health) (problems []string) {
 	if len(zones) == 2 {
 		say("nodes answer only in zones %s and %s, so the loss of either would stop service: start a node in a third zone", zones[0], zones[1])
 	} else if health.UnderReplicated > 0 && len(zones) > 2 && health.Unserved == 0 {
-		say("%d shards lack a copy in one of three zones; this mends itself", health.UnderReplicated)
+		say("%s a copy in one of three zones; this mends itself", english.Plural(health.UnderReplicated, "shard lacks", "shards lack"))
 	}
 	if s.Run != config.Running {
 		say("the cluster is being stopped, and is now %v", s.Run)

@@ -174,8 +174,12 @@ func TestThePageFollowsAResizeAndACrashInABrowser(t *testing.T) {
 	}
 
 	_ = stopJob() // It dies of the signal.
+	b.sees("#health", "Healthy")
+	must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](`getSelection().selectAllChildren(document.querySelector("#totals")), true`)))
+	b.sees("#held", "stand still")
 	check(cluster.Fault(ctx, devcluster.Kill, "nodes"))
 	b.sees("#health", "No node answers")
+	b.sees("#nodes", "unknown")
 	b.inspect("silent")
 	check(chromedp.Do(b.ctx, chromedp.EmulateViewport(400, 800)))
 	b.inspect("narrow")

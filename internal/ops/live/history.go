@@ -125,10 +125,10 @@ func (h *history) chart() *chart.Chart {
 		})
 	}
 	c.Spans, c.Panels = h.spans(c.Times), []chart.Panel{{
-		Title: "Throughput", Height: 100, Label: func(bytes float64) string { return humanize.SIWithDigits(bytes, 1, "B/s") },
+		Title: "Throughput", Height: 100, Least: 1, Label: func(mebibytes float64) string { return humanize.CommafWithDigits(mebibytes, 2) + " MiB/s" },
 		Lines: []chart.Line{
-			line("read", chart.Blue, func(p point) float64 { return float64(p.Read) }),
-			line("written", chart.Teal, func(p point) float64 { return float64(p.Written) }),
+			line("read", chart.Blue, func(p point) float64 { return float64(p.Read) / (1 << 20) }),
+			line("written", chart.Teal, func(p point) float64 { return float64(p.Written) / (1 << 20) }),
 		},
 	}, {
 		Title: "Calls a second", Height: 70, Label: humanize.Commaf,
@@ -138,7 +138,7 @@ func (h *history) chart() *chart.Chart {
 		Lines: []chart.Line{line("", chart.Orange, func(p point) float64 { return 1000 * p.slowest })},
 	}, {
 		Title: "Active nodes", Height: 60, Label: chart.Plain, Steps: true,
-		Lines: []chart.Line{line("", chart.Slate, func(p point) float64 { return float64(p.active) })},
+		Lines: []chart.Line{chart.LineOf("", chart.Slate, h.points, func(p point) float64 { return float64(p.active) })},
 	}}
 	return c
 }

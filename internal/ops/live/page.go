@@ -24,6 +24,9 @@ import (
 // viewedFor is how long after its last request the page counts as having a viewer, for whom the mounts count their jobs.
 const viewedFor = 10 * time.Second
 
+// overdueAfter is how long after the end of its window the next sample may be missing, before the last one counts as old.
+const overdueAfter = 5 * time.Second
+
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'"
 
 //go:embed web/page.html web/page.css web/page.js
@@ -52,7 +55,8 @@ type Formats struct {
 // NewPage shows what Run samples.
 func NewPage(sampler *Sampler, f Formats) *Page {
 	funcs := template.FuncMap{
-		"size": f.Size, "text": f.Text, "count": humanize.Comma, "sentence": sentence, "share": share,
+		"size": f.Size, "text": f.Text, "name": func(name string) template.HTML { return isolated(f.Text(name)) },
+		"count": humanize.Comma, "sentence": sentence, "share": share,
 		"time": func(t time.Time) string { return t.Format("15:04:05 MST") },
 	}
 	return &Page{sampler: sampler, template: template.Must(template.New("page.html").Funcs(funcs).ParseFS(web, "web/page.html")), viewed: time.Now()}
@@ -108,7 +112,9 @@ func isLoopback(host string) bool {
 // view is what the template gets.
 type view struct {
 	*Sample
-	Failure   error
+	Failure error
+	// Silence, unless it is zero, is the age of a sample that is too old to pass for the present.
+	Silence   time.Duration
 	HasTables bool
 	Chart     template.HTML
 	Zones     []zone
@@ -140,7 +146,11 @@ func (p *Page) view() view {
 	if v.Sample == nil {
 		return v
 	}
-	if v.Chart = template.HTML(p.history.chart().SVG()); v.Status == nil { // A chart escapes all its text.
+	v.Chart = template.HTML(p.history.chart().SVG()) // A chart escapes all its text.
+	if age := time.Since(v.Time); age > p.sampler.Window+overdueAfter && v.Failure == nil {
+		v.Sample, v.Silence = &Sample{Time: v.Time}, age.Round(time.Second)
+	}
+	if v.Status == nil {
 		return v
 	}
 	zones := map[ident.Zone][]admin.NodeStatus{}
@@ -159,8 +169,13 @@ func (p *Page) view() view {
 
 // sentence makes one of a problem, which begins with a word of ours.
 func sentence(text string) string {
-	first := min(len(text), 1)
+	text, first := strings.ReplaceAll(text, "\n", "; "), min(len(text), 1)
 	return strings.ToUpper(text[:first]) + strings.TrimSuffix(text[first:], ".") + "."
+}
+
+// isolated keeps each part of a path in its place, also if it is written from right to left.
+func isolated(path string) template.HTML {
+	return template.HTML("<bdi>" + strings.ReplaceAll(template.HTMLEscapeString(path), "/", "</bdi>/<bdi>") + "</bdi>")
 }
 
 // share returns how much of a quota is used. One of zero is full.
