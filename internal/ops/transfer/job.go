@@ -46,6 +46,8 @@ type Options struct {
 	Delete bool
 	// DeleteFolders lets an import also delete what a missing mount would have it delete (unproven.go).
 	DeleteFolders bool
+	// ReplaceNewer lets it overwrite what a missing mount would have it overwrite. DeleteFolders does so too.
+	ReplaceNewer bool
 	// Verify compares the bytes of every file, also of those that the job has just copied.
 	Verify bool
 	// DryRun only reports.

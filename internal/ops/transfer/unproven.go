@@ -9,12 +9,24 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
 // A mount that no import has seen leaves no trace, so only the operator can tell its absence from a removal. But a mount takes or
 // replaces a whole folder. So an import deletes by itself only the lesser part of the very folder that the copy was made from.
 // Strays that it copies would make any loss the lesser part, so a copy first gives up its origin if it is found to lose more.
-// A copy names an origin only while all the files that imports have put in it came from that folder, or an operator has vouched for it.
+// A copy names an origin only while all that imports have put in it, or below it, came from that folder, or an operator has vouched
+// for it. Only the origin may take anything from a copy, be it an entry or a file's newer version.
+
+// RuleDisownOrigin keeps a folder that a mount has covered from undoing what was imported from that mount.
+var RuleDisownOrigin = rule.Declare("a copy gives up its origin before another folder changes anything in or below it")
+
+// RuleKeepNewer keeps such a folder from bringing old versions back.
+var RuleKeepNewer = rule.Declare("only a copy's origin replaces its entries by older ones, or by those of another type")
+
+var errCopyIsNewer = errors.New("its copy is newer or of another type, and may have come from another folder, as if a mount were missing, " +
+	"so that stays. If none is missing, add --replace-newer")
 
 const howToDeleteFolders = "as if a mount were missing, so nothing of that is deleted. If none is missing, add --delete-folders"
 
@@ -43,7 +55,8 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 	lost, lostFiles := j.countCopies(absent)
 	_, keptFiles := j.countCopies(present) // Other shares may have made stray folders already.
 	confirmed := j.Delete && j.DeleteFolders
-	if confirmed || lost == 0 && !f.hidesCopies {
+	present, sparesNewer := j.spareNewer(ctx, f, present)
+	if confirmed || lost == 0 && !f.hidesCopies && !sparesNewer {
 		j.adoptOrigin(ctx, f)
 	}
 	if err := j.disownOrigin(ctx, f, present); err != nil {
@@ -73,10 +86,25 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 
 func addsFile(e *entry) bool { return !e.from.IsDir() && (e.old == nil || e.old.IsDir()) }
 
-// disownOrigin comes before a file is added from what may be another folder than the copy's origin, which could then delete it.
-// New folders need no such care, since spareFolder keeps them.
+// spareNewer reports the entries of a copy that another folder than its origin would set back, and returns the other entries.
+// A copy that no import has seen is merely out of date.
+func (j *Job) spareNewer(ctx context.Context, f *folder, present []*entry) (_ []*entry, spared bool) {
+	if j.ReplaceNewer || j.Delete && j.DeleteFolders || f.to.folderMark() == 0 || j.isOrigin(f) || !RuleKeepNewer.Kept() {
+		return present, false
+	}
+	rest := slices.DeleteFunc(present, func(e *entry) bool {
+		setsBack := e.old != nil && (e.old.IsDir() != e.from.IsDir() || !e.old.IsDir() && e.old.Mtime > e.from.Mtime)
+		if setsBack {
+			j.fail(ctx, e.old, errCopyIsNewer)
+		}
+		return setsBack
+	})
+	return rest, len(rest) < len(present)
+}
+
+// disownOrigin comes before what may be another folder than the copy's origin changes or enters anything, which that could then undo.
 func (j *Job) disownOrigin(ctx context.Context, f *folder, present []*entry) error {
-	if f.to.origin() == 0 || j.isOrigin(f) || !slices.ContainsFunc(present, addsFile) {
+	if f.to.origin() == 0 || j.isOrigin(f) || len(present) == 0 || !RuleDisownOrigin.Kept() {
 		return nil
 	}
 	return j.setFolderPrint(ctx, f, folderPrint(0, f.to.folderMark()))
