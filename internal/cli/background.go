@@ -31,7 +31,7 @@ func (r *reach) asClient(ctx context.Context, cmd *cobra.Command, zone ident.Zon
 	if err != nil {
 		return err
 	}
-	user, err := fsclient.ProcessUser()
+	user, err := commandUser()
 	if err != nil {
 		return err
 	}

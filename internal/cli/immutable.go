@@ -37,7 +37,7 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 			if err != nil {
 				return err
 			}
-			user, err := fsclient.ProcessUser()
+			user, err := commandUser()
 			if err != nil {
 				return err
 			}

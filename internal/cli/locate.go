@@ -23,7 +23,7 @@ func locateWith(ctx context.Context, job *trees.Job, credential *creds.Credentia
 
 // locateAt is locateWith for any other command. It dials only if a path needs that.
 func locateAt(ctx context.Context, addrs func() ([]string, error), credential *creds.Credential, typed ...string) ([]string, error) {
-	user, err := fsclient.ProcessUser()
+	user, err := commandUser()
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 		if err != nil {
 			return err
 		}
-		user, err := fsclient.ProcessUser()
+		user, err := commandUser()
 		if err != nil {
 			return err
 		}

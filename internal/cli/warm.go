@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -26,6 +27,7 @@ func warmCommand() *cobra.Command {
 
 A path is either inside a mount on this machine, or starts at the file system's root. It may lead into /.snapshots/NAME.
 Symbolic links below it are not followed. Nothing is pinned: what does not fit in the caches, or is not used, leaves them again.
+Whatever your user may not read is named on standard error, and the command then fails.
 
 Each file is cached once, and any zone can read it from there. With --zone, each of those zones gets its own copy.
 With --via, the files go into an office's site caches. Name those just as its mounts do. It fails unless their disks have
@@ -38,6 +40,11 @@ all of the files at the end.`,
 			return takes("PATH...")(cmd, paths)
 		},
 		RunE: func(cmd *cobra.Command, paths []string) error {
+			for flag, isEmpty := range map[string]bool{"via": len(via) == 0, "zone": len(zones) == 0 || slices.Contains(zones, ""), "list": list == ""} {
+				if isEmpty && cmd.Flags().Changed(flag) {
+					return misuse(cmd, fmt.Errorf("--%s is empty", flag))
+				}
+			}
 			if err := sitecache.CheckAddrs(via); err != nil {
 				return err
 			}
@@ -50,7 +57,13 @@ all of the files at the end.`,
 			if err != nil {
 				return err
 			}
-			options := warm.Options{Client: wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})}
+			user, err := commandUser()
+			if err != nil {
+				return err
+			} else if credential.Identity().SquashRoot {
+				user = user.Squashed()
+			}
+			options := warm.Options{User: user, Client: wire.NewClient(wire.ClientOptions{Network: wire.TCP{}, Credential: credential})}
 			defer options.Client.Close()
 			for _, zone := range zones {
 				options.Zones = append(options.Zones, ident.Zone(zone))

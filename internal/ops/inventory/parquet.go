@@ -24,7 +24,7 @@ func CreateParquet(name string) (*Parquet, error) {
 	if old, err := os.Lstat(name); err == nil && !old.Mode().IsRegular() {
 		return nil, fmt.Errorf("%q is no regular file: give the inventory another name", name)
 	}
-	file, err := os.OpenFile(fmt.Sprintf("%s.%d.partial", name, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := createLike(fmt.Sprintf("%s.%d.partial", name, os.Getpid()), name)
 	if err != nil {
 		return nil, fmt.Errorf("the inventory cannot be made: %w", err)
 	}

@@ -18,6 +18,7 @@ const leastProgress, fewChunks, mostRounds = 2, 4, 16
 // siteChunk has been loaded into a site cache.
 type siteChunk struct {
 	path string
+	tree tree
 	name chunk.Name
 	ref  fsop.ChunkRef
 }
@@ -29,12 +30,12 @@ func (w *warmer) checkSites(ctx context.Context) error {
 		if err != nil || len(gone) == 0 {
 			return err
 		} else if few := len(gone) <= fewChunks && round < mostRounds; !few && bytes > sent/leastProgress {
-			return fmt.Errorf("the site caches have no room for the other %s: give them a larger --cache-disk, or load less", humanize.IBytes(uint64(bytes)))
+			return fmt.Errorf("the site caches have no room for the other %s: give them a larger --cache-disk, free some space if their disks are full, or load less", humanize.IBytes(uint64(bytes)))
 		}
 		sent = bytes
 		err = w.run(ctx, func(ctx context.Context) (err error) {
 			for i := 0; i < len(gone) && err == nil; i++ {
-				err = w.fetch(ctx, gone[i].path, gone[i].name.Ino, gone[i].ref)
+				err = w.fetch(ctx, gone[i].path, gone[i].tree, gone[i].name.Ino, gone[i].ref)
 			}
 			return err
 		})
@@ -53,6 +54,9 @@ func (w *warmer) takeEvicted(ctx context.Context) (gone []siteChunk, bytes int64
 	for i, c := range all {
 		asking.Go(func() (err error) {
 			has[i], err = w.Via.Has(ctx, c.name, c.ref)
+			if isStale(err) { // Loading it again tells why.
+				return nil
+			}
 			return w.tolerate(c.path, err)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -23,6 +24,14 @@ type item struct {
 	fsop.DirEntry
 	tree
 }
+
+// identity is the same for all the names of a file in one tree.
+type identity struct {
+	ino      ident.Ino
+	snapshot ident.Epoch
+}
+
+func (file item) identity() identity { return identity{file.Ino, file.snapshot} }
 
 func ask[Req, Resp any](ctx context.Context, t tree, method wire.Method[Req, Resp], ino ident.Ino, req *Req) (*Resp, error) {
 	reply, err := route.Call(ctx, t.Router, t.Client, method, ino.Shard(), req)
@@ -71,6 +80,27 @@ func (dir item) list(ctx context.Context, after fsop.Cookie) (_ []fsop.DirEntry,
 		next = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
 	}
 	return page.Entries, next, err
+}
+
+// errClosed is the user's lack of a right. A credential's is a bare EACCES, and ends all the work.
+var errClosed = fmt.Errorf("%w", syscall.EACCES)
+
+// open returns the inode, if the user has some rights to it.
+func (file item) open(ctx context.Context, rights uint32) (*fsop.Inode, error) {
+	inode, err := file.stat(ctx)
+	if err == nil && !file.User.May(&inode.Attr, rights) {
+		err = errClosed
+	}
+	return inode, err
+}
+
+// hasLost reports whether a chunk has left the live tree, since its file was removed or rewritten.
+func (t tree) hasLost(ctx context.Context, ino ident.Ino, ref fsop.ChunkRef) bool {
+	if t.snapshot != 0 {
+		return false
+	}
+	now, err := item{fsop.DirEntry{Entry: fsop.Entry{Ino: ino}}, t}.chunks(ctx, ref.Index/fsop.ChunksPerPage)
+	return isStale(err) || err == nil && !slices.ContainsFunc(now, func(r fsop.ChunkRef) bool { return r.Index == ref.Index && r.Version == ref.Version })
 }
 
 func (file item) stat(ctx context.Context) (*fsop.Inode, error) {

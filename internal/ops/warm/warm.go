@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -29,13 +30,15 @@ const (
 	bytesPerNode = 128 << 20
 	leastBytes   = 512 << 10
 	maxDamaged   = 100
-	maxNamed     = 10 // of the paths that lead nowhere
+	maxNamed     = 10 // of the paths that could not be loaded
 )
 
 // Options configures a warming.
 type Options struct {
 	Client *wire.Client
 	Router *route.Router
+	// User needs the right to reach and to read each file.
+	User fsop.User
 	// Zones each get a copy. With none, each chunk is cached in one zone, from which the others can read it.
 	Zones []ident.Zone
 	// Via, if set, is loaded in place of the zones.
@@ -60,19 +63,26 @@ type warmer struct {
 	group    *errgroup.Group
 	folders  sync.Map // from a path to its *folder
 
-	mu       sync.Mutex // guards progress and atSite
+	// tops has what the paths lead to, which is not visited again below another. It does not change during the visits.
+	tops   map[identity]bool
+	linked sync.Map // has the identity of each file with several names that has been found
+
+	mu       sync.Mutex // guards all below
 	progress Progress
+	failures []error // the first maxNamed
+	failed   int
 	atSite   []siteChunk
 }
 
 // Trees has the cache nodes fetch every file under the paths, which start at the root. It follows no symbolic link, and
-// passes over what is removed or rewritten meanwhile. Only the first block of each chunk travels to the caller.
+// passes over what is removed or rewritten meanwhile. It fails if anything else was left out. Only the first block of each chunk travels to the caller.
 func Trees(ctx context.Context, options Options, paths ...string) (Progress, error) {
 	if err := options.Router.Ready(ctx); err != nil {
 		return Progress{}, err
 	}
 	w := &warmer{
 		Options:  options,
+		tops:     map[identity]bool{},
 		walkers:  make(chan struct{}, entriesAtOnce),
 		fetching: semaphore.NewWeighted(bytesPerNode * int64(max(1, len(options.Router.Table().Nodes)))),
 	}
@@ -87,16 +97,17 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 		}
 		w.readers = append(w.readers, cache.NewReader(cache.ReaderOptions{Router: options.Router, Client: options.Client, Zone: zone, Random: ident.NewRandom(), Keep: true}))
 	}
-	// The paths that lead nowhere are reported at the end, so that one outdated line does not cost a job its whole list.
 	var resolving errgroup.Group
 	resolving.SetLimit(entriesAtOnce)
-	tops, failures := make([]item, len(paths)), make([]error, len(paths))
+	tops := make([]item, len(paths))
 	for i, name := range paths {
 		resolving.Go(func() error {
 			name := path.Join("/", name)
-			tops[i], failures[i] = w.resolve(ctx, name)
-			if tops[i].Name = name; failures[i] != nil {
-				failures[i] = fmt.Errorf("%q: %w", name, failures[i])
+			if top, err := w.resolve(ctx, name); err != nil {
+				w.fail(name, err)
+			} else {
+				top.Name = name
+				tops[i] = top
 			}
 			return ctx.Err()
 		})
@@ -104,16 +115,28 @@ func Trees(ctx context.Context, options Options, paths ...string) (Progress, err
 	if err := resolving.Wait(); err != nil {
 		return Progress{}, context.Cause(ctx)
 	}
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxNamed {
-		failures = append(failures[:maxNamed], fmt.Errorf("and %d more paths", len(failures)-maxNamed))
-	}
-	slices.SortFunc(tops, byAge)
-	tops = slices.CompactFunc(tops, func(a, b item) bool { return byAge(a, b) == 0 })
+	tops = slices.DeleteFunc(tops, func(top item) bool {
+		again := w.tops[top.identity()]
+		w.tops[top.identity()] = true
+		return again || top.Ino == 0
+	})
 	err := w.run(ctx, func(ctx context.Context) error { return w.visitAll(ctx, "/", tops) })
 	if err == nil {
 		err = w.checkSites(ctx)
 	}
-	return w.progress, cmp.Or(err, errors.Join(failures...))
+	if more := w.failed - len(w.failures); more > 0 {
+		w.failures = append(w.failures, fmt.Errorf("and %d more paths", more))
+	}
+	return w.progress, cmp.Or(err, errors.Join(w.failures...))
+}
+
+// fail keeps an error for the end, so that one outdated line or closed folder does not cost a job its whole list.
+func (w *warmer) fail(name string, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failed++; w.failed <= maxNamed {
+		w.failures = append(w.failures, fmt.Errorf("%q: %w", name, err))
+	}
 }
 
 // run returns once the work, and all that it has added to the group, has ended.
@@ -163,12 +186,16 @@ type folder struct {
 	err   error
 }
 
-// resolveFolder looks each path up once.
+// resolveFolder looks each path up once, and fails unless the user may search it.
 func (w *warmer) resolveFolder(ctx context.Context, name string) (item, error) {
 	found, known := w.folders.LoadOrStore(name, &folder{done: make(chan struct{})})
 	f := found.(*folder)
 	if !known {
-		f.entry, f.err = w.resolve(ctx, name)
+		if f.entry, f.err = w.resolve(ctx, name); f.err == nil && f.entry.Type != syscall.S_IFDIR {
+			f.err = syscall.ENOTDIR
+		} else if f.err == nil {
+			_, f.err = f.entry.open(ctx, unix.X_OK)
+		}
 		close(f.done)
 	}
 	<-f.done
@@ -183,15 +210,25 @@ func (w *warmer) update(change func(*Progress)) {
 	}
 }
 
-// tolerate lets the work go on past a file that has changed, or is damaged.
+// errWithheld is for what the tree still has, and the nodes or a site cache call stale.
+var errWithheld = errors.New("it is no longer served to this credential: its snapshot or its project may be gone, or a site cache may have another project's credential")
+
+func isStale(err error) bool { return errors.Is(err, syscall.ESTALE) || wire.Is(err, wire.Stale) }
+
+// tolerate notes a failure that concerns only one path, and returns any other.
 func (w *warmer) tolerate(name string, err error) error {
-	if wire.Is(err, wire.Corrupt) {
+	switch {
+	case wire.Is(err, wire.Corrupt):
 		w.update(func(p *Progress) {
 			if len(p.Damaged) < maxDamaged && !slices.Contains(p.Damaged, name) {
 				p.Damaged = append(p.Damaged, name)
 			}
 		})
-	} else if err != nil && !errors.Is(err, syscall.ESTALE) && !wire.Is(err, wire.Stale) {
+	case isStale(err):
+		w.fail(name, errWithheld)
+	case errors.Is(err, errClosed):
+		w.fail(name, err)
+	case err != nil:
 		return fmt.Errorf("%q: %w", name, err)
 	}
 	return nil
@@ -203,7 +240,13 @@ func (w *warmer) visitAll(ctx context.Context, dir string, entries []item) error
 	slices.SortFunc(entries, byAge)
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name)
-		visit := func() error { return w.tolerate(name, w.visit(ctx, name, entry)) }
+		visit := func() error {
+			err := w.visit(ctx, name, entry)
+			if isStale(err) && entry.snapshot == 0 && !w.tops[entry.identity()] { // It has been removed meanwhile.
+				return nil
+			}
+			return w.tolerate(name, err)
+		}
 		select {
 		case w.walkers <- struct{}{}:
 			w.group.Go(func() error {
@@ -223,14 +266,21 @@ func (w *warmer) visit(ctx context.Context, name string, entry item) error {
 	if entry.Type == syscall.S_IFREG {
 		return w.load(ctx, name, entry)
 	}
-	for after, more := fsop.Cookie(0), entry.Type == syscall.S_IFDIR; more; more = after != 0 {
+	if entry.Type != syscall.S_IFDIR {
+		return nil
+	} else if _, err := entry.open(ctx, unix.R_OK|unix.X_OK); err != nil {
+		return err
+	}
+	for after, more := fsop.Cookie(0), true; more; more = after != 0 {
 		page, next, err := entry.list(ctx, after)
 		if err != nil {
 			return err
 		}
-		items := make([]item, len(page))
+		items := make([]item, 0, len(page))
 		for i := range page {
-			items[i] = item{page[i], entry.tree}
+			if child := (item{page[i], entry.tree}); !w.tops[child.identity()] {
+				items = append(items, child)
+			}
 		}
 		if err := w.visitAll(ctx, name, items); err != nil {
 			return err
@@ -241,14 +291,19 @@ func (w *warmer) visit(ctx context.Context, name string, entry item) error {
 }
 
 func (w *warmer) load(ctx context.Context, name string, entry item) error {
-	file, err := entry.stat(ctx)
+	file, err := entry.open(ctx, unix.R_OK)
 	if err != nil {
 		return err
+	}
+	if file.Nlink > 1 {
+		if _, again := w.linked.LoadOrStore(entry.identity(), nil); again {
+			return nil
+		}
 	}
 	w.update(func(p *Progress) { p.Files, p.FoundBytes = p.Files+1, p.FoundBytes+int64(file.Allocated) })
 	for page, chunks, left := uint64(1), file.Chunks, int64(file.Allocated); ; page++ {
 		for _, ref := range chunks {
-			if err := w.fetch(ctx, name, file.Ino, ref); err != nil {
+			if err := w.fetch(ctx, name, entry.tree, file.Ino, ref); err != nil {
 				return err
 			}
 			left -= int64(ref.Length)
@@ -263,7 +318,7 @@ func (w *warmer) load(ctx context.Context, name string, entry item) error {
 }
 
 // fetch returns once the chunk's turn has come.
-func (w *warmer) fetch(ctx context.Context, name string, ino ident.Ino, ref fsop.ChunkRef) error {
+func (w *warmer) fetch(ctx context.Context, name string, in tree, ino ident.Ino, ref fsop.ChunkRef) error {
 	weight := max(int64(ref.Length), leastBytes)
 	if err := w.fetching.Acquire(ctx, weight); err != nil {
 		return err
@@ -281,9 +336,11 @@ func (w *warmer) fetch(ctx context.Context, name string, ino ident.Ino, ref fsop
 		if err == nil {
 			w.update(func(p *Progress) {
 				if p.LoadedBytes += int64(ref.Length); w.Via != nil && ref.Length > 0 {
-					w.atSite = append(w.atSite, siteChunk{name, wanted, ref})
+					w.atSite = append(w.atSite, siteChunk{name, in, wanted, ref})
 				}
 			})
+		} else if isStale(err) && in.hasLost(ctx, ino, ref) {
+			return nil
 		}
 		return w.tolerate(name, err)
 	})

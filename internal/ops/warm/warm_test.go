@@ -1,16 +1,23 @@
 package warm_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/warm"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/project"
+	"github.com/shoal-fs/shoal/internal/proto/route"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -121,6 +128,80 @@ func TestASnapshotIsWarmedAsItWas(t *testing.T) {
 			if _, err := warm.Trees(ctx, options, name); err == nil {
 				t.Errorf("%s is taken for a path", name)
 			}
+		}
+	})
+}
+
+// studio has a project /show, with a file of 1,000 bytes under two names in /show/shot.
+type studio struct {
+	*simcluster.Cluster
+	show   ident.Ino
+	client *fsclient.Client
+	shot   ident.Ino
+}
+
+func inStudio(t *testing.T, test func(context.Context, studio)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		s := studio{Cluster: must(simcluster.Up(ctx, simcluster.Options{Seed: 1}))}
+		defer s.Close()
+		c := must(s.Client(ctx, "writer", "a"))
+		s.show = must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: "show", Mode: syscall.S_IFDIR | 0o755})).Ino
+		projects := must(s.Admin().Projects(ctx))
+		defer projects.Close()
+		must(projects.Create(ctx, "/show", func(project.Usage) {}))
+		shot := must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: s.show, Name: "shot", Mode: syscall.S_IFDIR | 0o750})).Ino
+		file := c.Open(must(c.Create(ctx, fsop.User{}, fsop.Create{Dir: shot, Name: "frame", Mode: syscall.S_IFREG | 0o640})).Ino)
+		must(file.Write(ctx, fsop.User{}, make([]byte, 1000), 0))
+		must(c.Link(ctx, fsop.User{}, fsop.Link{Dir: shot, Name: "link", Ino: file.Ino()}))
+		file.Close()
+		s.client, s.shot = c, shot
+		test(ctx, s)
+	})
+}
+
+// warm runs with the credential of the project's vendor.
+func (s studio) warm(ctx context.Context, user fsop.User, paths ...string) (warm.Progress, error) {
+	credential := must(s.Issue(creds.Identity{Name: "vendor", Role: creds.Client, Project: ident.Project(s.show)}))
+	options := warm.Options{User: user, Client: wire.NewClient(wire.ClientOptions{Network: s.Net.Host("vendor"), Credential: credential})}
+	defer options.Client.Close()
+	options.Router = route.NewRouter(route.Options{Client: options.Client, Seeds: s.Addrs(), Random: ident.SeededRandom(1)})
+	defer options.Router.Close()
+	return warm.Trees(ctx, options, paths...)
+}
+
+func TestAFileCountsOnceHoweverItIsReached(t *testing.T) {
+	inStudio(t, func(ctx context.Context, s studio) {
+		for _, paths := range [][]string{{"/"}, {"/shot/frame", "/shot", "/"}} {
+			if done := must(s.warm(ctx, fsop.User{}, paths...)); done.Files != 1 || done.LoadedBytes != 1000 {
+				t.Errorf("%q gives %+v", paths, done)
+			}
+		}
+	})
+}
+
+func TestWarmingGoesByTheUsersRights(t *testing.T) {
+	inStudio(t, func(ctx context.Context, s studio) {
+		for _, name := range []string{"/", "/shot", "/shot/frame", "/shot/absent"} {
+			if done, err := s.warm(ctx, fsop.User{UID: 7, GID: 7}, name); done.Files != 0 || !errors.Is(err, syscall.EACCES) {
+				t.Errorf("%s gives a stranger %+v and %v", name, done, err)
+			}
+		}
+		if done := must(s.warm(ctx, fsop.User{UID: 7}, "/shot/frame")); done.LoadedBytes != 1000 {
+			t.Errorf("a member of the group gets %+v", done)
+		}
+	})
+}
+
+func TestAVendorWarmsWhatOnlyASnapshotHas(t *testing.T) {
+	inStudio(t, func(ctx context.Context, s studio) {
+		check(s.Admin().CreateSnapshot(ctx, "monday", func(admin.Progress) {}))
+		for _, name := range []string{"frame", "link"} {
+			check(s.client.Remove(ctx, fsop.User{}, fsop.Remove{Dir: s.shot, Name: name}))
+		}
+		time.Sleep(10 * time.Minute) // It is purged.
+		if done, err := s.warm(ctx, fsop.User{}, "/.snapshots/monday/shot"); done.LoadedBytes != 1000 || err != nil {
+			t.Errorf("warming gives %+v and %v", done, err)
 		}
 	})
 }

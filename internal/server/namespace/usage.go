@@ -2,7 +2,10 @@ package namespace
 
 import (
 	"cmp"
+	"errors"
 	"math"
+	"slices"
+	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -139,6 +142,26 @@ func (v View) describe(a *project.Account) error {
 	}
 	a.Exists, a.Limit = top.Nlink > 0 && top.Project == a.Project, b.Limit
 	a.Adopting, err = v.adopting(a.Project)
+	return err
+}
+
+// PastMembership fills in the project of a purged file from the newest snapshot that has it, so that caches serve its chunks to
+// that project. A file that could have left it since gets none, since a cache may still have the later chunks.
+func (v View) PastMembership(member *project.Member, shard Summary) error {
+	marks, err := v.Marks()
+	for _, mark := range slices.Backward(marks) {
+		if mark.Dropped || mark.Torn || mark.Pos < member.Ino.Born() {
+			continue
+		}
+		node, err := v.at(&mark).inode(fsop.AttrKey(member.Ino))
+		if errors.Is(err, syscall.ESTALE) {
+			continue
+		}
+		if _, mayLeave := node.stakeOf(node.Project); err == nil && node.Type() == syscall.S_IFREG && !mayLeave && (!shard.HasUnlisted() || !node.mayBeShared()) {
+			member.Project = node.Project
+		}
+		return err
+	}
 	return err
 }
 

@@ -77,7 +77,7 @@ func (o accountant) projectOf(ctx context.Context, member *project.Member) (*pro
 			return err
 		}
 		if err = v.Membership(member, o.commits.Summary()); errors.Is(err, syscall.ESTALE) {
-			return nil
+			return v.PastMembership(member, o.commits.Summary())
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package thread
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -67,6 +68,31 @@ func (id ID) User(uid, gid uint32) (user fsop.User, seen bool) {
 	gids, gidErr := id.read("gid_map")
 	user.CapUIDs, user.CapGIDs = mappedIDs(uids, outside), mappedIDs(gids, outside)
 	return user, err == nil && gidErr == nil
+}
+
+// FromOutside returns this process's user as a mount outside its user namespace sees it. An id with no place there is nobody's.
+func FromOutside(own fsop.User) fsop.User {
+	uids := mappedIDs(ownUIDMap(), outside)
+	if _, err := os.Stat("/proc/self/uid_map"); err != nil || uids[0].Count == math.MaxUint32 {
+		return own
+	}
+	user := fsop.User{UID: outsideID(own.UID, ownUIDMap()), GID: outsideID(own.GID, ownGIDMap()), Limited: true}
+	for _, group := range own.Groups {
+		user.Groups = append(user.Groups, outsideID(group, ownGIDMap()))
+	}
+	if own.UID == 0 {
+		user.Caps, user.CapUIDs, user.CapGIDs = fsop.AllCaps, uids, mappedIDs(ownGIDMap(), outside)
+	}
+	return user
+}
+
+func outsideID(id uint32, idMap []byte) uint32 {
+	for i, r := range mappedIDs(idMap, inside) {
+		if r.Has(id) {
+			return mappedIDs(idMap, outside)[i].First + id - r.First
+		}
+	}
+	return fsop.Nobody
 }
 
 // IsContained reports whether a thread is known to be in a PID namespace below this process's, with no power over the machine.
