@@ -109,6 +109,7 @@ its latest events and for the names of folders. With no node running, a path sta
 		}
 		return nil
 	})
+	addsUp(flags.Lookup("op"))
 	flags.BoolVar(&asJSON, "json", false, "print each event as a line of JSON")
 	return addTimeout(target.forAdmin(cmd), 0)
 }

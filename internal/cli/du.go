@@ -31,10 +31,15 @@ has in it. STORED leaves out the holes of sparse files. The totals of all shares
 			err := c.run(cmd, args[0])
 			if err != nil {
 				return err
-			} else if c.asJSON {
-				err = printJSON(cmd.OutOrStdout(), usage.Totals())
+			}
+			totals := usage.Totals()
+			for _, total := range totals {
+				total.Name = inventory.NameOf(c.spelling.of(total.Exact()))
+			}
+			if c.asJSON {
+				err = printJSON(cmd.OutOrStdout(), totals)
 			} else {
-				err = printTotals(cmd.OutOrStdout(), &usage)
+				err = printTotals(cmd.OutOrStdout(), totals, usage.ByUser)
 			}
 			if linked := usage.LinkedElsewhere(); linked > 0 && c.walk.Share.Of > 1 {
 				fmt.Fprintln(cmd.ErrOrStderr(), humanize.Comma(int64(linked)), "of these files have further names, under which other shares may count them too.")
@@ -52,14 +57,14 @@ has in it. STORED leaves out the holes of sparse files. The totals of all shares
 	return cmd
 }
 
-func printTotals(out io.Writer, usage *inventory.Usage) error {
+func printTotals(out io.Writer, totals []*inventory.Total, byUser bool) error {
 	rows := [][]any{{"SIZE", "STORED", "FILES", "PATH"}}
-	if usage.ByUser {
+	if byUser {
 		rows[0] = []any{"SIZE", "STORED", "FILES", "USER", "PATH"}
 	}
-	for _, total := range usage.Totals() {
+	for _, total := range totals {
 		row := []any{formatSize(int64(total.Bytes)), formatSize(int64(total.Allocated)), humanize.Comma(total.Files)}
-		if usage.ByUser {
+		if byUser {
 			row = append(row, asText(total.User))
 		}
 		rows = append(rows, append(row, asPath(total.Exact())))

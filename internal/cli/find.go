@@ -31,7 +31,7 @@ func findCommand() *cobra.Command {
 	cmd := c.complete(&cobra.Command{
 		Use:   "find PATH",
 		Short: "Find files by name, size, age or owner, or write an inventory",
-		Long: `Print a line with each path at or below PATH that meets all the conditions, from the file system's root and in no order.
+		Long: `Print a line with each path at or below PATH that meets all the conditions, in no order.
 
 With --json each line is an object, and --parquet writes the same fields to a file: path, type, bytes, allocated_bytes, uid, user,
 gid, mode, links, inode, mtime and ctime. A path that is not UTF-8 also has its exact bytes in path_bytes, which JSON has in base64.
@@ -48,11 +48,12 @@ gid, mode, links, inode, mtime and ctime. A path that is not UTF-8 also has its 
 		c.filter.Larger = &bytes
 		return err
 	})
-	flags.Var((*period)(&c.older), "older", "only what was last modified longer ago than this, such as 90d")
-	flags.Func("user", "only what this `user` owns, by number or by a name that this machine knows", func(text string) error {
-		c.filter.UID = new(int64)
-		return setUser(c.filter.UID)(text)
+	flags.Var((*period)(&c.older), "older", "only what was last modified longer ago than this, such as 90d; never a folder, whose time says nothing of its contents")
+	flags.Func("user", "only what this `user` owns, by number or by a name that this machine knows; repeat it for alternatives", func(text string) error {
+		c.filter.UIDs = append(c.filter.UIDs, 0)
+		return setUser(&c.filter.UIDs[len(c.filter.UIDs)-1])(text)
 	})
+	addsUp(flags.Lookup("user"))
 	flags.StringVar(&c.parquet, "parquet", "", "write an inventory to this `file`, in place of the lines")
 	flags.BoolVarP(&c.null, "null", "0", false, "end each path with NUL and never quote it, as for xargs -0")
 	cmd.MarkFlagsMutuallyExclusive("json", "null")
@@ -105,19 +106,25 @@ func (c *findOptions) printer(out *bufio.Writer, clearing string) func(*walk.Ent
 	return func(e *walk.Entry) (err error) {
 		switch {
 		case c.asJSON:
-			record := c.recorder.Record(e)
+			record := c.record(e)
 			line = record.AppendJSON(line[:0])
 			_, err = io.WriteString(out, clearing+jsonAsText(string(line))+"\n")
 		case c.null:
-			_, err = io.WriteString(out, e.Path+"\x00")
+			_, err = io.WriteString(out, c.spelling.of(e.Path)+"\x00")
 		default:
-			_, err = io.WriteString(out, clearing+asPath(e.Path)+"\n")
+			_, err = io.WriteString(out, clearing+asPath(c.spelling.of(e.Path))+"\n")
 		}
 		if err == nil && clearing != "" {
 			err = out.Flush()
 		}
 		return err
 	}
+}
+
+func (c *findOptions) record(e *walk.Entry) inventory.Record {
+	record := c.recorder.Record(e)
+	record.Name = inventory.NameOf(c.spelling.of(e.Path))
+	return record
 }
 
 // writeInventory prints the matches too only if JSON is asked for.
@@ -133,7 +140,7 @@ func (c *findOptions) writeInventory(cmd *cobra.Command, typed string, printEntr
 				return err
 			}
 		}
-		return file.Add(c.recorder.Record(e))
+		return file.Add(c.record(e))
 	})
 	if err != nil {
 		file.Discard()

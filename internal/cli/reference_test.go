@@ -19,7 +19,8 @@ const (
 	commandsIntro = "# Commands\n\n" +
 		"This page is made from each command's `--help`, by `go generate ./internal/cli`. [Operate](../manual/operate.md) has the procedures.\n\n" +
 		"Every command is safe to repeat. A command that fails exits with 1, and prints the cause on standard error. A long one shows its progress on a terminal.\n" +
-		"Write sizes as `256MiB` or `1.5GiB`, with a unit and no comma, and times as `200ms`. [Paths](../manual/operate.md#name-the-cluster-and-a-path) start at the root, or are inside a mount.\n\n" +
+		"Write sizes as `256MiB` or `1.5GiB`, with a unit and no comma, and times as `200ms`. [Paths](../manual/operate.md#name-the-cluster-and-a-path) start at the root, or are inside a mount.\n" +
+		"A flag that takes a list may be repeated. Any other is refused if it is given two values, except in `node run`, `mount`, `cache serve`, `autoscale`, `csi` and `dev up`, where the last one counts.\n\n" +
 		"| Command | What it does |\n| --- | --- |\n"
 )
 

@@ -47,6 +47,8 @@ func execute(ctx context.Context) error {
 			return err
 		}
 		root.SetArgs(args)
+	} else if err := refuseRepeats(root, os.Args[1:]); err != nil {
+		return err
 	}
 	return root.ExecuteContext(ctx)
 }

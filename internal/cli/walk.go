@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,8 +13,9 @@ import (
 )
 
 const walkHelp = `PATH is inside a mount on this machine, or starts at the file system's root. It may begin with /.snapshots/NAME, which is the
-way to see a busy tree as it was at one instant. Symbolic links are not followed. A path that a terminal would act on, or that is
-not UTF-8, is printed in quotes and with escapes. Whatever cannot be read is named on standard error, and the command then fails.`
+way to see a busy tree as it was at one instant. Symbolic links are not followed. Each printed path begins with PATH as you typed
+it. One that a terminal would act on, or that is not UTF-8, is printed in quotes and with escapes. Whatever cannot be read is named
+on standard error, and the command then fails.`
 
 // walkCommand is what du and find have in common.
 type walkCommand struct {
@@ -23,6 +23,8 @@ type walkCommand struct {
 	target reach
 	share  string
 	asJSON bool
+	// spelling is set before the walk reports anything.
+	spelling spelling
 }
 
 func (c *walkCommand) complete(cmd *cobra.Command) *cobra.Command {
@@ -39,7 +41,7 @@ func (c *walkCommand) run(cmd *cobra.Command, typed string) (err error) {
 		return misuse(cmd, err)
 	}
 	c.walk.Failed = func(at string, err error) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s%q: %s\n", clearLine(cmd.ErrOrStderr()), at, asText(err.Error()))
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s%q: %s\n", clearLine(cmd.ErrOrStderr()), c.spelling.of(at), asText(err.Error()))
 	}
 	began := time.Now()
 	progress := func() string {
@@ -49,6 +51,7 @@ func (c *walkCommand) run(cmd *cobra.Command, typed string) (err error) {
 	return c.target.inBackground(cmd, "", progress, func(ctx context.Context, as backgroundClient) error {
 		at, err := c.locate(ctx, as, typed)
 		if err == nil {
+			c.spelling = newSpelling(typed, at)
 			err = c.walk.Run(ctx, as.client, as.user, at)
 		}
 		if err != nil && ctx.Err() != nil {
@@ -75,12 +78,4 @@ func (c *walkCommand) checkWhole() error {
 		return fmt.Errorf("the answer is not complete, since the %s paths above could not be read: see to them, or ask as a user who may read them", humanize.Comma(failed))
 	}
 	return nil
-}
-
-// asPath quotes a path from the root if it needs escapes. No other begins with a quote, so no two look alike.
-func asPath(path string) string {
-	if asText(path) == path {
-		return path
-	}
-	return strconv.QuoteToGraphic(path)
 }

@@ -26,7 +26,7 @@ func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch PATH",
 		Short: "Print each change that any worker makes in a folder",
-		Long: `Print a line for each change to PATH or to what is in it, with its path from the file system's root, until interrupted.
+		Long: `Print a line for each change to PATH or to what is in it, until interrupted.
 
   ready   comes once and first; whatever changes after it is reported
   create  a name has appeared; a folder that arrives has one for everything in it
@@ -37,8 +37,9 @@ func watchCommand() *cobra.Command {
 Events may be merged, but the final state is never missed, and no writer waits for a watcher. It fails past 50,000 folders or
 1,500,000 names. A folder that the user may not read is named on standard error, and what is in it is passed over.
 
-PATH is inside a mount on this machine, or starts at the file system's root. Symbolic links are not followed. A path that a terminal
-would act on is printed in quotes. With --json each line has op, path and type, and path_bytes as for find.`,
+PATH is inside a mount on this machine, or starts at the file system's root. Symbolic links are not followed. Each printed path
+begins with PATH as you typed it, and one that a terminal would act on is in quotes. With --json each line has op, path and type,
+and path_bytes as for find.`,
 		Example: `  shoal watch /shows/reef/sh020/render --recursive --addr store1:7460 --credential /etc/shoal/client.pem
   shoal watch /tmp/demo/mnt/0 --json --dir /tmp/demo`,
 		Args: takes("PATH"),
@@ -66,8 +67,9 @@ func (c *watchOptions) execute(cmd *cobra.Command, args []string) error {
 			return fmt.Errorf("%q is a symbolic link: give the path that it leads to", found[0])
 		}
 		c.Path, c.User = found[0], as.user
+		spelling := newSpelling(args[0], c.Path)
 		for event, err := range watch.Events(ctx, as.client, c.Options) {
-			switch {
+			switch event.Path = spelling.of(event.Path); {
 			case err == nil:
 				if err := c.print(cmd.OutOrStdout(), event); err != nil {
 					return err
@@ -77,7 +79,7 @@ func (c *watchOptions) execute(cmd *cobra.Command, args []string) error {
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
 			default:
-				return fmt.Errorf("watch %q: %w", c.Path, err)
+				return fmt.Errorf("watch %q: %w", args[0], err)
 			}
 		}
 		return nil
