@@ -104,14 +104,14 @@ func (d *differ) nameOf(ctx context.Context, f folder) (audit.Name, error) {
 	return names[f.ino], err
 }
 
-// once gives all callers for one folder the first one's answer. Unlike a sync.Once, it lets virtual time go on meanwhile.
-func once[T any](answers *sync.Map, f folder, ask func() (T, error)) (T, error) {
+// once gives all callers for one key the first one's answer. Unlike a sync.Once, it lets virtual time go on meanwhile.
+func once[K comparable, T any](answers *sync.Map, key K, ask func() (T, error)) (T, error) {
 	type answer struct {
 		done  chan struct{}
 		value T
 		err   error
 	}
-	found, asked := answers.LoadOrStore(f, &answer{done: make(chan struct{})})
+	found, asked := answers.LoadOrStore(key, &answer{done: make(chan struct{})})
 	a := found.(*answer)
 	if !asked {
 		a.value, a.err = ask()

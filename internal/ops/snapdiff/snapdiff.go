@@ -59,7 +59,7 @@ type folder struct {
 
 type differ struct {
 	Options
-	parents, subfolders sync.Map // Both are for once.
+	parents, subfolders, entries sync.Map // All are for once.
 
 	mu      sync.Mutex
 	changes map[string]Kind
@@ -69,6 +69,7 @@ type differ struct {
 
 // Diff returns the changes in order of path. All that is in a new or a deleted folder is listed too. A folder that has
 // only moved is Removed in one place and Added in another. What has changed in it is listed under one of the two.
+// A path that both snapshots have is never only Removed, or only Added.
 func Diff(ctx context.Context, o Options) ([]Change, error) {
 	if err := o.Router.Ready(ctx); err != nil {
 		return nil, err
@@ -81,6 +82,9 @@ func Diff(ctx context.Context, o Options) ([]Change, error) {
 	slices.SortFunc(found.Inodes, func(a, b audit.ChangedInode) int { return cmp.Compare(a.Ino, b.Ino) })
 	inodes := slices.CompactFunc(found.Inodes, func(a, b audit.ChangedInode) bool { return a.Ino == b.Ino })
 	if err := d.compareEntries(ctx, inodes); err != nil {
+		return nil, err
+	}
+	if err := d.matchBelowSwapped(ctx); err != nil {
 		return nil, err
 	}
 	if err := d.placeModified(ctx, inodes); err != nil {
