@@ -23,7 +23,9 @@ type Object struct {
 // Errors that callers tell apart, beside each Refusal. After any other error a Put or Delete may have happened, or may still happen.
 var (
 	ErrNotFound  = errors.New("no such object")
-	ErrCondition = errors.New("the object store refused the conditional write") // 412, 409, or If-Match on no object
+	ErrCondition = errors.New("the object store refused the conditional write") // 412, or If-Match on no object
+	// ErrConflict is a 409. The other write may yet fail, so it says nothing of the object.
+	ErrConflict  = errors.New("the object store is busy with another conditional write to that key")
 	ErrThrottled = errors.New("the object store asks us to slow down")
 	ErrSlow      = errors.New("time ran out while the bytes were still moving")
 	ErrShort     = errors.New("the object ends before the range does")

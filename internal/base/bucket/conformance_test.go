@@ -121,7 +121,7 @@ func conformRaces(t *testing.T, b bucket.Bucket) {
 				if _, err := b.Put(t.Context(), "k", []byte(value), only); err == nil {
 					winners.Add(1)
 					winner.Store(value)
-				} else if !errors.Is(err, bucket.ErrCondition) {
+				} else if !errors.Is(err, bucket.ErrCondition) && !errors.Is(err, bucket.ErrConflict) {
 					t.Error(err)
 				}
 			})

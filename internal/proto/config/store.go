@@ -74,7 +74,7 @@ type Stored struct {
 type Store struct {
 	bucket bucket.Bucket
 	random *rand.Rand
-	// throttledTries takes the place of requestTries while the bucket throttles.
+	// throttledTries takes the place of requestTries while the bucket throttles, or is busy with the key.
 	throttledTries int
 	throttledPuts  atomic.Uint64
 	// unprobed is set in a command's store until its bucket has passed the probe.
@@ -315,7 +315,7 @@ func (e refusedError) Unwrap() error { return ErrUnreachable }
 
 // pause waits before another try, or gives up and names the last failure.
 func (s *Store) pause(ctx context.Context, try int, failure error) error {
-	if throttled := errors.Is(failure, bucket.ErrThrottled); throttled && try >= s.throttledTries {
+	if throttled := errors.Is(failure, bucket.ErrThrottled) || errors.Is(failure, bucket.ErrConflict); throttled && try >= s.throttledTries {
 		return fmt.Errorf("%w: %w", ErrUnreachable, failure)
 	} else if bucket.IsRefusal(failure) && try >= requestTries {
 		return refusedError(failure.Error())

@@ -52,7 +52,7 @@ func (n *Node) keepWatermarks(o Options) {
 			due = time.Now().Add(watermark.Every - watermarkPoll/2)
 			once, cancel := context.WithTimeout(ctx, watermarkTimeout)
 			err := writer.Write(once, c, reports, o.Clock.Wall())
-			if cancel(); err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrCondition) {
+			if cancel(); err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrCondition) && !errors.Is(err, bucket.ErrConflict) {
 				complain.Do(func() { o.Log.Warn("cannot store the watermarks", "key", watermark.Key(c.Cluster), "error", err) })
 			}
 		}

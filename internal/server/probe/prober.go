@@ -228,7 +228,7 @@ func (p *Prober) writeAndRead(ctx context.Context) error {
 	defer cancel()
 	written := make([]byte, bucketBytes)
 	// Of simultaneous PUTs to one key, S3 may refuse all but one as a conflict.
-	if _, err := p.o.Bucket.Put(ctx, BucketKey, written, bucket.Always); err != nil && !errors.Is(err, bucket.ErrCondition) {
+	if _, err := p.o.Bucket.Put(ctx, BucketKey, written, bucket.Always); err != nil && !errors.Is(err, bucket.ErrConflict) {
 		return err
 	}
 	read, _, err := p.o.Bucket.Get(ctx, BucketKey, bucket.Range{})

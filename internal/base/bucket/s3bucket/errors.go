@@ -57,8 +57,10 @@ func explainS3(err error) error {
 	switch {
 	case code == "NoSuchKey":
 		return bucket.ErrNotFound
-	case status == http.StatusPreconditionFailed, code == "ConditionalRequestConflict":
+	case status == http.StatusPreconditionFailed:
 		return bucket.ErrCondition
+	case code == "ConditionalRequestConflict":
+		return bucket.ErrConflict
 	case throttled, status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
 		return bucket.ErrThrottled
 	case status == http.StatusRequestedRangeNotSatisfiable:
@@ -100,8 +102,15 @@ func refusalOf(status int, code, region string) error {
 		return bucket.ErrTooLarge
 	case status == http.StatusRequestTimeout, status == http.StatusConflict, slices.Contains(mishaps, code):
 		return nil
+	case status/100 == 4 && isBare(status, code): // A proxy answers so while it has no store behind it.
+		return nil
 	case status/100 == 4, status == http.StatusNotImplemented:
 		return errRejected
 	}
 	return nil
+}
+
+// isBare reports whether a reply has no error of S3's in it. The SDK then makes a code of the status, or has none.
+func isBare(status int, code string) bool {
+	return code == "" || code == strings.ReplaceAll(http.StatusText(status), " ", "") && code != "MethodNotAllowed"
 }
