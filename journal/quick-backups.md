@@ -1,5 +1,7 @@
 # A backup that decodes only what has changed
 
+This came with 0.6.0, and was deleted for [W107](bugs/W107-a-backup-succeeds-and-does-not-restore.md). Its code is in 9fe1c195.
+
 A backup with nothing changed took 96 s for 20 million files, beside 105 s for the first. That would be 7 hours for the target's tree. Each backup read every run, and extracted the whole snapshot as a restore would. That is how it knows which packs are needed, and that no chunk still needs the journal.
 
 ## Options

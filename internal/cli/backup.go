@@ -94,7 +94,7 @@ does not send again what has arrived. "shoal restore" makes a new file system fr
 	flags.StringVar((*string)(&to.Class), "storage-class", "", "the `class` for files' data in the target, as for a node")
 	flags.StringVar(&o.Snapshot, "snapshot", "", "the `name` of a snapshot to copy, in place of a new one")
 	flags.UintVar(&keep, "keep", 0, "afterwards delete all but this many of the newest backups; 0 deletes none")
-	flags.BoolVar(&o.Verify, "verify", false, "decode all metadata, read back what earlier backups have sent of this one, and send again what is damaged")
+	flags.BoolVar(&o.Verify, "verify", false, "read back the files' bytes that earlier backups have sent of this one, and send again what is damaged")
 	flags.BoolVar(&list, "list", false, "only print the names of the backups in the target")
 	return addTimeout(source.forAdmin(cmd), 0)
 }

@@ -76,4 +76,4 @@ var EarlierWriters = Gate{6, "storing a file's earlier writers"}
 var ChainedWrites = Gate{6, "chaining the pieces of a long write"}
 
 // CheckedBackups is the level of a backup whose snapshot is known to need only packs that its checkpoints list. 0.5.0 did not check.
-var CheckedBackups = Gate{6, "building on the last backup"}
+var CheckedBackups = Gate{6, "pruning by a backup's lists"}

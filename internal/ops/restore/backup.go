@@ -31,7 +31,7 @@ const mostPins = 20
 // tidyTimeout bounds the deletion of a snapshot whose backup has failed.
 const tidyTimeout = 5 * time.Second
 
-// RuleNeededPacksAreListed is what lets a prune, and the next backup, go by a checkpoint's list of packs.
+// RuleNeededPacksAreListed is what lets a prune go by a checkpoint's list of packs.
 var RuleNeededPacksAreListed = rule.Declare("a backup is made only if its checkpoints list every pack that its snapshot needs")
 
 // ErrUnrepaired means that a snapshot may have the names that a salvage has left wrong. A backup lacks what it takes to mend those.
@@ -44,7 +44,7 @@ type BackupOptions struct {
 	Target  bucket.Bucket
 	// Snapshot names the one to copy. Without it, the backup takes one of its own, and deletes that at the end.
 	Snapshot string
-	// Verify decodes all metadata, reads back the objects that the target has already, and replaces any that are damaged. It is off because a
+	// Verify reads back the packs that the target has already, and replaces any that are damaged. It is off because a
 	// repeat then reads the whole backup. Turn it on now and then, and after any doubt of the target. See journal/clones-and-backups.md.
 	Verify bool
 
@@ -178,9 +178,6 @@ func (o BackupOptions) copySnapshot(ctx context.Context, t *turn) (*catalog, err
 		Plan:   Options{Source: source, Target: unarchived{o.Target}, Random: o.Random, Log: o.Log, Progress: o.Progress}.newPlan(),
 		router: router, client: o.Cluster.Client, turn: t, verify: o.Verify,
 	}
-	if !o.Verify {
-		b.last = t.vault.newest
-	}
 	shards, running := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
 	for id := range ident.Shard(len(source.shards)) {
@@ -211,7 +208,6 @@ type backup struct {
 	client *wire.Client
 	turn   *turn
 	verify bool
-	last   *catalog // the backup to build on, or nil
 }
 
 func (b backup) pin(ctx context.Context, id ident.Shard, flush bool) (*config.Checkpoint, error) {
@@ -239,27 +235,19 @@ func (b backup) copyShard(ctx context.Context, id ident.Shard) (config.Checkpoin
 		if err == nil || wire.Is(err, wire.BucketDenied) || err.Error() == failure || tries == mostPins { // The same failure twice is no race.
 			return s.checkpoint, err
 		}
-		failure, b.last = err.Error(), nil // Only the whole extraction refuses.
+		failure = err.Error()
 	}
 }
 
+// backUp extracts all of a shard's metadata each time, and believes nothing of earlier backups. See journal/quick-backups.md.
 func (b backup) backUp(ctx context.Context, s *shard) error {
 	var counted Progress
-	send := func(needs *inventory) error {
+	err := s.withInventory(ctx, func(needs *inventory) error {
+		s.noteUnlisted(needs)
 		counted = s.count(needs)
 		_, err := s.copyObjects(ctx, needs, b.send)
 		return err
-	}
-	changes, err := b.inventoryOfChanges(ctx, s)
-	if err == nil {
-		err = send(changes)
-	} else { // Any real fault is met again.
-		s.plan.advance(func(p *Progress) { p.ReadWhole++ })
-		err = s.withInventory(ctx, func(needs *inventory) error {
-			s.noteUnlisted(needs)
-			return send(needs)
-		})
-	}
+	})
 	if flaws := s.plan.takeFlaws(s.id); err == nil && len(flaws) > 0 {
 		err = fmt.Errorf("the file system's bucket is damaged, so no backup was made. `shoal fsck` names the files:\n%v", flaws)
 	}

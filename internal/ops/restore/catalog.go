@@ -41,8 +41,6 @@ type vault struct {
 	ID      uint32        `json:"id"` // It tells one tree's vaults apart.
 
 	store *config.Store
-	// newest is the backup that claimVault has found, if any. What it has shown of its checkpoints stays true if it expires.
-	newest *catalog
 }
 
 // catalog describes one backup: for each shard, a checkpoint that has all of the snapshot.
@@ -149,7 +147,8 @@ func claimVault(ctx context.Context, b bucket.Bucket, tree *config.Config) (*vau
 		return nil, err
 	}
 	// Two copies of one stopped bucket go on to store different objects under the same keys.
-	if v.newest, err = v.readNewest(ctx); v.newest != nil && !tree.Lineage().Includes(v.newest.CacheID, v.newest.Epoch) {
+	newest, err := v.readNewest(ctx)
+	if newest != nil && !tree.Lineage().Includes(newest.CacheID, newest.Epoch) {
 		err = fmt.Errorf("the target holds backups of another copy of this file system, %s", cure)
 	}
 	return v, err

@@ -165,7 +165,7 @@ func (p *Plan) spareNeeded(ctx context.Context, objects *tier.Tier, id ident.Sha
 		if err != nil {
 			return err
 		}
-		needs, err := p.extractSelected(ctx, store, c.Snapshot, inodes, true)
+		needs, err := p.extractSelected(ctx, store, c.Snapshot, inodes)
 		if store.Close(); err != nil {
 			return err
 		}

@@ -34,9 +34,6 @@ const (
 	// bytesAtOnce bounds the objects that are being copied. Each counts as at least leastObjectBytes.
 	bytesAtOnce      = 1 << 30
 	leastObjectBytes = 4 << 20
-	// checkedAtOnce bounds the runs that a repeated backup is checking. Each counts as at least leastRunBytes.
-	checkedAtOnce = 256 << 20
-	leastRunBytes = 512 << 10
 
 	// attemptEpochs follow the source's. Each attempt writes its runs in a random one of them, so that a late PUT of an
 	// attempt that was killed replaces no run of another. The new tree begins above them all.
@@ -71,8 +68,6 @@ type Progress struct {
 	Bytes, Copied int64
 	// Sent is how many of those the target did not have before.
 	Sent int64
-	// ReadWhole counts the shards of which a backup has extracted all the metadata.
-	ReadWhole int
 }
 
 // Plan is a restore whose source and target have been examined.
@@ -82,10 +77,10 @@ type Plan struct {
 	// Finished is set if an earlier attempt has made the tree already.
 	Finished bool
 
-	o                           Options
-	target                      *target
-	skip                        ident.Pos // as in claim
-	metadata, copying, checking *semaphore.Weighted
+	o                 Options
+	target            *target
+	skip              ident.Pos // as in claim
+	metadata, copying *semaphore.Weighted
 
 	mu       sync.Mutex // guards everything below
 	progress Progress
@@ -236,7 +231,7 @@ func (p *Plan) advance(change func(*Progress)) {
 func (o Options) newPlan() *Plan {
 	return &Plan{
 		Cluster: cmp.Or(o.Cluster, ident.MintRestored(o.Random)), o: o,
-		metadata: semaphore.NewWeighted(metadataAtOnce), copying: semaphore.NewWeighted(bytesAtOnce), checking: semaphore.NewWeighted(checkedAtOnce),
+		metadata: semaphore.NewWeighted(metadataAtOnce), copying: semaphore.NewWeighted(bytesAtOnce),
 		progress: Progress{Shards: len(o.Source.shards)}, flaws: map[string]Flaw{},
 	}
 }

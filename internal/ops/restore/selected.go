@@ -14,12 +14,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/server/tier"
 )
 
-const (
-	// mostScans is how many ranges of keys are read block by block, and at once. More are read in whole runs.
-	mostScans = 32
-	// indexesAtOnce bounds the packs of one shard whose indexes are being read.
-	indexesAtOnce = 16
-)
+// indexesAtOnce bounds the packs of one shard whose indexes are being read.
+const indexesAtOnce = 16
 
 // selectUsers adds the inodes that may use some packs. A chunk's checksum covers its inode's number, so a pack is of use only to
 // the inodes that its own index names, and through their pieces.
@@ -38,19 +34,15 @@ func selectUsers(ctx context.Context, inodes *namespace.Selection, objects *tier
 	return group.Wait()
 }
 
-// extractSelected returns what a snapshot needs of each pack for some inodes. The caller has set bulky if they have many rows.
-func (p *Plan) extractSelected(ctx context.Context, store *tier.Store, snapshot ident.Epoch, inodes *namespace.Selection, bulky bool) (map[chunk.Object][]namespace.Placement, error) {
+// extractSelected returns what a snapshot needs of each pack for some inodes.
+func (p *Plan) extractSelected(ctx context.Context, store *tier.Store, snapshot ident.Epoch, inodes *namespace.Selection) (map[chunk.Object][]namespace.Placement, error) {
 	ranges := inodes.Rows()
-	read := scanRanges
-	if bulky || len(ranges) > mostScans {
-		release, err := p.roomFor(ctx, covering(store, ranges))
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-		read = walkRanges
+	release, err := p.roomFor(ctx, covering(store, ranges))
+	if err != nil {
+		return nil, err
 	}
-	rows, err := read(ctx, store, ranges)
+	defer release()
+	rows, err := walkRanges(ctx, store, ranges)
 	if err == nil {
 		ranges, err = inodes.Pieces(rows.walk)
 	}
@@ -87,19 +79,4 @@ func walkRanges(ctx context.Context, store *tier.Store, ranges []namespace.KeyRa
 		err = errKeysLost
 	}
 	return rows, err
-}
-
-func scanRanges(ctx context.Context, store *tier.Store, ranges []namespace.KeyRange) (sortedRows, error) {
-	found := make([]sortedRows, len(ranges))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, r := range ranges {
-		group.Go(func() error {
-			return store.Waiting(ctx).Scan(r.From, r.To, func(key string, value []byte) bool {
-				found[i] = append(found[i], row{key, value})
-				return true
-			})
-		})
-	}
-	err := group.Wait()
-	return slices.Concat(found...), err
 }

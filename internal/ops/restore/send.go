@@ -15,23 +15,28 @@ import (
 // RuleKnownSizes finds a pack that both buckets have cut to the same length.
 var RuleKnownSizes = rule.Declare("a backup passes over no pack that is shorter than its checkpoint says")
 
+// RuleReadRunsBack finds damage to the target's metadata, with which no file could be restored.
+var RuleReadRunsBack = rule.Declare("every backup checks the target's copy of every run")
+
 // send is the sender of a backup. Other backups share the vault's objects, and may need other parts of them. So the vault's copy is
 // judged by its own checksums, and only a copy that has lost nothing replaces it.
 func (b backup) send(ctx context.Context, s *shard, needs *inventory, object chunk.Object, held int64) (sent bool, _ error) {
-	if !b.verify && b.seemsWhole(s, needs, object) {
+	if _, isPack := needs.packs[object]; isPack && !b.verify && b.seemsWhole(s, needs, object) {
 		return false, nil
-	} else if _, isPack := needs.packs[object]; isPack {
+	} else if isPack {
 		return b.sendPack(ctx, s, needs, object, held)
 	}
-	if held > 0 {
+	if held > 0 && RuleReadRunsBack.Kept() {
 		if sound, err := needs.snapshot.IsSoundIn(ctx, object, s.to); sound || err != nil {
 			return false, err
 		}
+	} else if held > 0 {
+		return false, nil
 	}
 	return true, s.copyRun(ctx, needs, object)
 }
 
-// seemsWhole reports whether nothing speaks against the vault's copy of an object, short of reading it. The source's may be cut too.
+// seemsWhole reports whether nothing speaks against the vault's copy of a pack, short of reading it. The source's may be cut too.
 func (b backup) seemsWhole(s *shard, needs *inventory, object chunk.Object) bool {
 	held := needs.held[object]
 	return held > 0 && held == needs.sizes[object] && (held >= needs.listed[object] || !RuleKnownSizes.Kept()) && !b.turn.faulty[tier.Key(s.id, object)]

@@ -75,18 +75,6 @@ func (s *stamp) UnmarshalMsg(raw []byte) (rest []byte, err error) {
 	return rest, err
 }
 
-// mayEndInStampAfter is false only if no stamp above a position ends a value. It is many times as quick as skipping the row.
-func mayEndInStampAfter(raw []byte, pos ident.Pos) bool {
-	for _, size := range [...]int{1, 2, 3, 5, 9} { // those of an encoded number
-		if tail := raw[max(0, len(raw)-size):]; size == 1 || msgp.NextType(tail) == msgp.UintType {
-			if written, rest, err := msgp.ReadUint64Bytes(tail); err == nil && len(rest) == 0 && ident.Pos(written) > pos {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // stamped writes a row and then its position.
 type stamped struct {
 	row msgp.Marshaler

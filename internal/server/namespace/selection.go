@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"cmp"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -10,17 +8,10 @@ import (
 	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
 // Extract judges each inode by its own rows, the mark, and the pieces that its chunks use. So it can be run on some inodes alone.
-
-// The safety rules of a Selection.
-var (
-	RuleSelectAfterMark = rule.Declare("a backup looks again at the inodes that changed between the last one's snapshot and its checkpoint")
-	RuleSelectPieces    = rule.Declare("a selected inode's pieces are needed, since any other inode may use them")
-)
 
 // ownedPrefixes begin the keys that go on with the number of the inode to which they belong. They are in order.
 var ownedPrefixes = []string{
@@ -41,10 +32,9 @@ func ownedPrefix(key string) string {
 
 // Selection is a set of inodes. It has all those from one number on, and some below that. The calls that add one may overlap.
 type Selection struct {
-	from  ident.Ino
-	since ident.Pos // that of the earlier mark, for AddIfUnseen
-	mu    sync.Mutex
-	some  map[ident.Ino]bool
+	from ident.Ino
+	mu   sync.Mutex
+	some map[ident.Ino]bool
 }
 
 // KeyRange has the keys with From <= key < To.
@@ -52,43 +42,6 @@ type KeyRange struct{ From, To string }
 
 // NewSelection returns an empty one.
 func NewSelection() *Selection { return &Selection{from: math.MaxUint64, some: map[ident.Ino]bool{}} }
-
-// SelectUnseen starts on the inodes of which a later snapshot may see more than an earlier one, even if their rows are the same in
-// both states. AddIfUnseen must then be given each row of the later state. It fails if the two cannot be compared.
-func SelectUnseen(shard ident.Shard, then View, earlier ident.Epoch, now View, later ident.Epoch) (*Selection, error) {
-	old, oldErr := then.Snapshot(earlier)
-	fresh, freshErr := now.Snapshot(later)
-	was, wasErr := then.Summary()
-	is, isErr := now.Summary()
-	if err := cmp.Or(oldErr, freshErr, wasErr, isErr); err != nil {
-		return nil, err
-	} else if fresh.rows.mark.Pos < old.rows.mark.Pos || was.SalvagedAt != is.SalvagedAt {
-		return nil, errors.New("the snapshot is older than the last backup's, or a salvage lies between them")
-	}
-	s := NewSelection()
-	if s.since = old.rows.mark.Pos; !RuleSelectAfterMark.Kept() {
-		s.since = fresh.rows.mark.Pos
-	}
-	s.from = ident.NewIno(shard, s.since)
-	for _, late := range slices.Concat(old.rows.mark.Late, fresh.rows.mark.Late) {
-		s.AddOwner(late.Key)
-	}
-	return s, nil
-}
-
-// AddIfUnseen selects the owner of an inode's or a chunk's row, live or past, that was written after the earlier mark. It goes by the
-// stamp, as Extract does, and believes no index of changes. Extract needs and refuses nothing for seeing an entry or an attribute.
-func (s *Selection) AddIfUnseen(key string, raw []byte) {
-	row := key
-	if key[0] == classPast {
-		row = parsePastKey(key).row
-	}
-	if row[0] == classChunk || row[0] == classInode && mayEndInStampAfter(raw, s.since) {
-		if written, err := stampOf(row, raw); err != nil || written > s.since {
-			s.AddOwner(row)
-		}
-	}
-}
 
 func (s *Selection) has(ino ident.Ino) bool { return ino >= s.from || s.some[ino] }
 
@@ -103,13 +56,6 @@ func (s *Selection) Add(ino ident.Ino) {
 
 // AddAll selects every inode.
 func (s *Selection) AddAll() { s.from, s.some = 0, nil }
-
-// AddOwner selects the inode to which a key belongs, if any.
-func (s *Selection) AddOwner(key string) {
-	if prefix := ownedPrefix(key); prefix != "" {
-		s.Add(ident.Ino(number(key[len(prefix)-1:], 0)))
-	}
-}
 
 // Rows returns, in order, where the rows of the selected inodes are.
 func (s *Selection) Rows() []KeyRange { return s.rangesIn(ownedPrefixes...) }
@@ -162,8 +108,6 @@ func ExtractSelected(selected Walk, whole Map, snapshot ident.Epoch) (map[chunk.
 			decoded(x, func(string, bank) {})(key, raw)
 		}
 	})
-	if RuleSelectPieces.Kept() {
-		x.eachOf(classPiece, decoded(x, func(key string, p piece) { x.need(nameIn(key), p.Location) }))
-	}
+	x.eachOf(classPiece, decoded(x, func(key string, p piece) { x.need(nameIn(key), p.Location) }))
 	return needs, x.err
 }

@@ -24,24 +24,6 @@ func (t *Tier) Sizes(ctx context.Context, shard ident.Shard, wanted ...chunk.Obj
 	return s.sizes, err
 }
 
-// ReadRun fetches one of the snapshot's runs, whose size a listing has given, and checks it as Walk does. It calls fn for each value in
-// it, also for those that newer runs hide. It fails with wire.Corrupt if any of the run's keys is lost.
-func (s *Snapshot) ReadRun(ctx context.Context, object chunk.Object, size int64, fn func(key string, value []byte)) error {
-	r := s.find(object)
-	_, blocks, damage, err := s.readWhole(ctx, r, size)
-	if err = cmp.Or(err, lossIn(damage)); err != nil || r == s.Catalog {
-		return err
-	}
-	for _, b := range blocks[:len(blocks)-1] {
-		for i := range b.len() {
-			if key, value := b.entry(i); len(value) > 0 {
-				fn(key, value)
-			}
-		}
-	}
-	return nil
-}
-
 // LeastPackSize returns the size of a pack with so many bytes of chunks, but for its index and all labels after the first.
 func LeastPackSize(data int64) int64 {
 	return int64(recordHeadSize + chunk.StoredSize(int(data)) + packTrailerSize)

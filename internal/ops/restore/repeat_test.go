@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -175,7 +174,7 @@ func backUpThroughFaults(c *churner, miscounts bool) {
 	for i := range 2 {
 		c.dirs = append(c.dirs, must(c.worker.Create(c.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint("dir", i), Mode: syscall.S_IFDIR | 0o755})).Ino)
 	}
-	vault, builtOn := c.NewBucket(), 0
+	vault := c.NewBucket()
 	var saved map[string]string
 	for round := range rounds {
 		if round == rounds-1 && miscounts {
@@ -199,7 +198,7 @@ func backUpThroughFaults(c *churner, miscounts bool) {
 			ctx, dying := c.killedAfter(vault, 12)
 			_, _, _ = c.backUpRunning(ctx, restore.BackupOptions{Target: dying, Snapshot: hourly})
 		}
-		name, progress, err := c.backUpRunning(c.ctx, restore.BackupOptions{Target: vault, Snapshot: nightly})
+		name, _, err := c.backUpRunning(c.ctx, restore.BackupOptions{Target: vault, Snapshot: nightly})
 		if round == rounds-1 {
 			c.Log("the last backup gives ", err)
 			_, _, ofAll := c.backUpRunning(c.ctx, restore.BackupOptions{Target: c.copyOf(vault), Snapshot: nightly, Verify: true})
@@ -210,7 +209,7 @@ func backUpThroughFaults(c *churner, miscounts bool) {
 			}
 		}
 		c.ok(err)
-		if saved, builtOn = files, builtOn+progress.Shards-progress.ReadWhole; c.random.IntN(3) == 0 {
+		if saved = files; c.random.IntN(3) == 0 {
 			ctx, dying := c.killedAfter(vault, 3)
 			_, _ = restore.Prune(ctx, dying, 1, name)
 		} else {
@@ -223,9 +222,6 @@ func backUpThroughFaults(c *churner, miscounts bool) {
 		if round%3 == 1 { // Removed files are purged, and packs compacted.
 			time.Sleep(fsop.KeepOpenFor + 30*time.Second)
 		}
-	}
-	if c.Logf("%d shards were built on the last backup", builtOn); builtOn == 0 {
-		c.Error("that tests nothing")
 	}
 	c.newTarget()
 	if c.switchTo(vault); !maps.Equal(c.files(), saved) {
@@ -258,8 +254,9 @@ func miscountAfterABackup(sweep bool) func(*site, bucket.Bucket) {
 	}
 }
 
+// traps has those that need a rule under that rule.
 var traps = map[*rule.Rule][]trap{
-	restore.RuleAskUnsettledPacks: {
+	nil: {
 		{lay: miscountAfterABackup(true)}, // The vault has the last copy.
 		{lay: miscountAfterABackup(false)},
 		{lay: func(s *site, vault bucket.Bucket) {
@@ -267,37 +264,37 @@ var traps = map[*rule.Rule][]trap{
 			s.mustBackUp(restore.BackupOptions{Target: vault})
 			s.ok(vault.Delete(s.ctx, []string{s.packOf(vault, "lost")}))
 		}},
+		{lay: func(s *site, vault bucket.Bucket) {
+			first := s.snapshot("first")
+			s.sharePack()
+			s.miscount(true)
+			s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
+		}}, {under: namespace.RuleIndexChanges, lay: func(s *site, vault bucket.Bucket) {
+			s.put("a", "old")
+			s.put("b", "old")
+			first := s.snapshot("first")
+			s.flush()
+			s.sharePack()
+			s.miscount(true)
+			s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
+		}},
+		{lay: func(s *site, vault bucket.Bucket) {
+			for i := range 8 {
+				s.put(fmt.Sprint(i), fmt.Sprint("piece", i))
+			}
+			s.flush()
+			must(s.worker.Clone(s.ctx, root, fsop.Clone{From: must(s.worker.Lookup(s.ctx, ident.Root, "0")).Ino, Dir: ident.Root, Name: "clone"}))
+			s.mustBackUp(restore.BackupOptions{Target: vault})
+			for i := range 8 {
+				s.remove(fmt.Sprint(i))
+			}
+			for s.packOf(s.Bucket, "piece0") == s.packOf(vault, "piece0") && s.ctx.Err() == nil { // until it has been compacted
+				time.Sleep(time.Minute)
+			}
+		}},
 	},
 	restore.RuleNeededPacksAreListed: {{lay: miscountAfterABackup(false)}},
 	restore.RulePruneChecksOldLists:  {{lay: miscountAfterABackup(false), unchecked: true, under: restore.RuleNeededPacksAreListed}},
-	namespace.RuleSelectAfterMark: {{lay: func(s *site, vault bucket.Bucket) {
-		first := s.snapshot("first")
-		s.sharePack()
-		s.miscount(true)
-		s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
-	}}, {under: namespace.RuleIndexChanges, lay: func(s *site, vault bucket.Bucket) {
-		s.put("a", "old")
-		s.put("b", "old")
-		first := s.snapshot("first")
-		s.flush()
-		s.sharePack()
-		s.miscount(true)
-		s.mustBackUp(restore.BackupOptions{Target: vault, Snapshot: first})
-	}}},
-	namespace.RuleSelectPieces: {{lay: func(s *site, vault bucket.Bucket) {
-		for i := range 8 {
-			s.put(fmt.Sprint(i), fmt.Sprint("piece", i))
-		}
-		s.flush()
-		must(s.worker.Clone(s.ctx, root, fsop.Clone{From: must(s.worker.Lookup(s.ctx, ident.Root, "0")).Ino, Dir: ident.Root, Name: "clone"}))
-		s.mustBackUp(restore.BackupOptions{Target: vault})
-		for i := range 8 {
-			s.remove(fmt.Sprint(i))
-		}
-		for s.packOf(s.Bucket, "piece0") == s.packOf(vault, "piece0") && s.ctx.Err() == nil { // until it has been compacted
-			time.Sleep(time.Minute)
-		}
-	}}},
 }
 
 func (p trap) spring(t *testing.T) (restoring error) {
@@ -327,9 +324,12 @@ func (p trap) spring(t *testing.T) (restoring error) {
 func TestTheLastCopyOfAPackNeedsEachRule(t *testing.T) {
 	for r, traps := range traps {
 		for i, trap := range traps {
-			t.Run(fmt.Sprint(r.Name(), " ", i), func(t *testing.T) {
+			t.Run(fmt.Sprint(r != nil, " ", i), func(t *testing.T) {
 				if err := trap.spring(t); err != nil {
 					t.Error(err)
+				}
+				if r == nil {
+					return
 				}
 				defer r.Omit()()
 				if _, damaged := errors.AsType[restore.DamagedError](trap.spring(t)); !damaged {
@@ -394,68 +394,43 @@ func TestARepeatRefusesARunThatOnlyTheSourceHasSpoiled(t *testing.T) {
 	if backingUp, restoring := repeatAfterDamage(t, oldRun, spoilRun, false); !isRefusal(backingUp) || restoring != nil {
 		t.Errorf("the backup gives %v, and the restore of the one before it %v", backingUp, restoring)
 	}
-	defer restore.RuleCheckEveryRun.Omit()()
-	if backingUp, _ := repeatAfterDamage(t, oldRun, spoilRun, false); backingUp != nil {
-		t.Errorf("without the rule the backup gives %v", backingUp)
+}
+
+func TestARepeatMendsARunThatOnlyTheTargetHasSpoiled(t *testing.T) {
+	restoring := func() error {
+		backingUp, restoring := repeatAfterDamage(t, func(s *site, vault bucket.Bucket) string {
+			key := oldRun(s, vault)
+			s.alter(vault, key, spoilRun)
+			return key
+		}, bytes.Clone, false)
+		if backingUp != nil {
+			t.Errorf("the backup gives %v", backingUp)
+		}
+		return restoring
+	}
+	if err := restoring(); err != nil {
+		t.Error(err)
+	}
+	defer restore.RuleReadRunsBack.Omit()()
+	if restoring() == nil {
+		t.Error("nothing went wrong without the rule")
 	}
 }
 
 func TestARepeatRefusesAnObjectThatBothBucketsHaveCutAlike(t *testing.T) {
-	for r, pick := range map[*rule.Rule]func(s *site, vault bucket.Bucket) string{
-		restore.RuleKnownSizes:    func(s *site, vault bucket.Bucket) string { return s.packOf(vault, "old") },
-		restore.RuleCheckEveryRun: oldRun,
-	} {
-		repeat := func(t *testing.T) (backingUp, restoring error) {
-			return repeatAfterDamage(t, pick, func(object []byte) []byte { return object[:len(object)/4] }, true)
-		}
-		t.Run(r.Name(), func(t *testing.T) {
-			if err, _ := repeat(t); !isRefusal(err) {
-				t.Errorf("the backup gives %v", err)
-			}
-			defer r.Omit()()
-			if backingUp, restoring := repeat(t); backingUp != nil || restoring == nil {
-				t.Errorf("without the rule the backup gives %v, and its restore %v", backingUp, restoring)
-			}
-		})
+	repeat := func(pick func(*site, bucket.Bucket) string) (backingUp, restoring error) {
+		return repeatAfterDamage(t, pick, func(object []byte) []byte { return object[:len(object)/4] }, true)
 	}
-}
-
-// tally counts the bytes that are read.
-type tally struct {
-	bucket.Bucket
-	read *atomic.Int64
-}
-
-func (b tally) Get(ctx context.Context, key string, part bucket.Range) ([]byte, bucket.ETag, error) {
-	data, etag, err := b.Bucket.Get(ctx, key, part)
-	b.read.Add(int64(len(data)))
-	return data, etag, err
-}
-
-func TestAnUnchangedBackupOnlyChecksTheRunsThoughAnOldSnapshotKeepsPacks(t *testing.T) {
-	atSite(t, simcluster.Options{Seed: 1, Shards: 1, RunBytes: 8 << 10}, func(s *site) {
-		s.put("old", "outdated")
-		s.snapshot("old")
-		s.flush()
-		s.put("old", "current")
-		for i := range 3000 {
-			must(s.worker.Create(s.ctx, root, fsop.Create{Dir: ident.Root, Name: fmt.Sprint(i), Mode: syscall.S_IFREG | 0o644}))
+	oldPack := func(s *site, vault bucket.Bucket) string { return s.packOf(vault, "old") }
+	for _, pick := range []func(*site, bucket.Bucket) string{oldPack, oldRun} {
+		if err, _ := repeat(pick); !isRefusal(err) {
+			t.Errorf("the backup gives %v", err)
 		}
-		vault, operator := s.NewBucket(), s.Admin()
-		var ofSource, ofVault [2]atomic.Int64
-		var progress restore.Progress
-		for i := range 2 {
-			operator.Bucket = tally{s.Bucket, &ofSource[i]}
-			must(restore.Backup(s.ctx, restore.BackupOptions{
-				Cluster: operator, Target: tally{vault, &ofVault[i]}, Random: ident.SeededRandom(1), Progress: func(p restore.Progress) { progress = p },
-			}))
-		}
-		first, second := ofSource[0].Load()+ofVault[0].Load(), ofSource[1].Load()+ofVault[1].Load()
-		if besidesRuns := second - progress.Bytes; besidesRuns > first/5 || progress.ReadWhole > 0 {
-			s.Errorf("the first backup has read %d bytes, and the second %d, with %+v", first, second, progress)
-		}
-		must(s.tryRestore(vault, ""))
-	})
+	}
+	defer restore.RuleKnownSizes.Omit()()
+	if backingUp, restoring := repeat(oldPack); backingUp != nil || restoring == nil {
+		t.Errorf("without the rule the backup gives %v, and its restore %v", backingUp, restoring)
+	}
 }
 
 func TestARepeatStillNoticesDamageInWhatIsNew(t *testing.T) {
