@@ -170,7 +170,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 		}
 		offset += int64(inode.Size)
 	case unix.SEEK_DATA, unix.SEEK_HOLE:
-		found, err := f.fsys.tree().SeekExtent(f.fsys.ctx, f.inner.Ino(), uint64(offset), whence == unix.SEEK_HOLE, false)
+		found, err := f.fsys.tree().SeekExtent(f.fsys.ctx, f.inner.Ino(), uint64(offset), fsclient.BlockSize, whence == unix.SEEK_HOLE, false)
 		if err != nil {
 			return 0, f.fail("seek", err)
 		}

@@ -83,13 +83,14 @@ type rareAttr struct {
 	parent          ident.Ino
 	undoneAt        ident.Pos
 	writer          ident.Client
+	reserved        uint64
 	rdev            uint32
 	acl, defaultACL fsop.ACL
 }
 
 func packAttr(a *fsop.Attr) packedAttr {
 	var rare *rareAttr
-	if r := (rareAttr{a.Parent, a.UndoneAt, a.Writer, a.Rdev, a.ACL, a.DefaultACL}); r != (rareAttr{}) {
+	if r := (rareAttr{a.Parent, a.UndoneAt, a.Writer, a.Reserved, a.Rdev, a.ACL, a.DefaultACL}); r != (rareAttr{}) {
 		rare = new(r)
 	}
 	return packedAttr{
@@ -107,7 +108,7 @@ func (p *packedAttr) unpack() fsop.Attr {
 		Ino: p.ino, Parent: rare.parent, Size: p.size, Allocated: p.allocated, Atime: p.atime, Mtime: p.mtime, Ctime: p.ctime,
 		Version: p.version, DataVersion: p.dataVersion, UndoneAt: rare.undoneAt, Writer: rare.writer, ImmutableAt: p.immutableAt, Fixed: p.fixed,
 		Mode: p.mode, Nlink: p.nlink, UID: p.uid, GID: p.gid, Rdev: rare.rdev, HasXattrs: p.hasXattrs, Project: p.project,
-		ACL: rare.acl, DefaultACL: rare.defaultACL,
+		ACL: rare.acl, DefaultACL: rare.defaultACL, Reserved: rare.reserved,
 	}
 }
 

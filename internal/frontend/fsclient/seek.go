@@ -9,18 +9,22 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// SeekExtent finds the next hole, or the next data, as lseek does. A hole is what no chunk covers. Calling a hole data
-// is always right, and so it does that in a file that may have dirty pages, or changes meanwhile. The caller says whether
+// BlockSize is st_blksize of a file with bytes. It is the unit of the holes that programs see, since tar and fallocate take that for granted.
+// Each write is a round trip, so it is not small.
+const BlockSize = 64 << 10
+
+// SeekExtent finds the next hole, or the next data, as lseek does. A hole is the whole units that no chunk reaches. Calling a hole
+// data is always right, and so it does that in a file that may have dirty pages, or changes meanwhile. The caller says whether
 // it has any itself.
-func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, hole, hasStores bool) (uint64, error) {
+func (c *Client) SeekExtent(ctx context.Context, ino ident.Ino, offset, unit uint64, hole, hasStores bool) (uint64, error) {
 	inode, _, err := c.Contents(ctx, ino)
 	if err != nil {
 		return 0, err
 	}
-	return c.seekIn(ctx, &inode, offset, hole, hasStores)
+	return c.seekIn(ctx, &inode, offset, unit, hole, hasStores)
 }
 
-func (c *Client) seekIn(ctx context.Context, inode *fsop.Inode, offset uint64, hole, hasStores bool) (uint64, error) {
+func (c *Client) seekIn(ctx context.Context, inode *fsop.Inode, offset, unit uint64, hole, hasStores bool) (uint64, error) {
 	if offset >= inode.Size {
 		return 0, syscall.ENXIO
 	}
@@ -29,7 +33,7 @@ func (c *Client) seekIn(ctx context.Context, inode *fsop.Inode, offset uint64, h
 	for !hasStores && !inode.LeasedAgainst(c.id) && inode.Allocated < inode.Size {
 		for _, ref := range chunks {
 			start := ref.Index * chunk.Size
-			switch end := start + uint64(ref.Length); {
+			switch end := start + (uint64(ref.Length)+unit-1)/unit*unit; {
 			case end <= offset:
 			case !hole:
 				return max(offset, start), nil

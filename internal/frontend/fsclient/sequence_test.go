@@ -101,14 +101,14 @@ func TestSeekFindsHolesAndDataAnywhere(t *testing.T) {
 			{0, 0, uint64(len(f.data))}, {8 << 20, far, 8 << 20}, {far, far, far + 1}, {far + 1, 2 * far, far + 1},
 			{2*far + 5, 2*far + 5, end}, {end - 1, end - 1, end},
 		} {
-			data, dataErr := c.SeekExtent(t.Context(), inode.Ino, seek.from, false, false)
-			hole, holeErr := c.SeekExtent(t.Context(), inode.Ino, seek.from, true, false)
+			data, dataErr := c.SeekExtent(t.Context(), inode.Ino, seek.from, 1, false, false)
+			hole, holeErr := c.SeekExtent(t.Context(), inode.Ino, seek.from, 1, true, false)
 			if f.check(errors.Join(dataErr, holeErr)); data != seek.data || hole != seek.hole {
 				t.Errorf("%+v: data at %d, and a hole at %d", seek, data, hole)
 			}
 		}
 		for _, from := range []uint64{end, size} {
-			if _, err := c.SeekExtent(t.Context(), inode.Ino, from, false, false); !errors.Is(err, syscall.ENXIO) {
+			if _, err := c.SeekExtent(t.Context(), inode.Ino, from, 1, false, false); !errors.Is(err, syscall.ENXIO) {
 				t.Errorf("data after %d: %v", from, err)
 			}
 		}

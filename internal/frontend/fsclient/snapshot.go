@@ -18,7 +18,7 @@ type Tree interface {
 	Access(ctx context.Context, dir ident.Ino) (fsop.Attr, Lease, error)
 	List(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes bool) (Page, error)
 	Xattrs(ctx context.Context, ino ident.Ino) ([]fsop.Xattr, error)
-	SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, hole, hasStores bool) (uint64, error)
+	SeekExtent(ctx context.Context, ino ident.Ino, offset, unit uint64, hole, hasStores bool) (uint64, error)
 	Open(ino ident.Ino) *File
 }
 
@@ -177,12 +177,12 @@ func (s Snapshot) Xattrs(ctx context.Context, ino ident.Ino) ([]fsop.Xattr, erro
 }
 
 // SeekExtent is as Client.SeekExtent.
-func (s Snapshot) SeekExtent(ctx context.Context, ino ident.Ino, offset uint64, hole, _ bool) (uint64, error) {
+func (s Snapshot) SeekExtent(ctx context.Context, ino ident.Ino, offset, unit uint64, hole, _ bool) (uint64, error) {
 	inode, _, err := s.Stat(ctx, ino)
 	if err != nil {
 		return 0, err
 	}
-	return s.client.seekIn(ctx, &inode, offset, hole, false)
+	return s.client.seekIn(ctx, &inode, offset, unit, hole, false)
 }
 
 // Open returns a file that may only be read and closed.

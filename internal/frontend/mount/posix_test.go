@@ -237,7 +237,7 @@ func TestLargeAndSparseFiles(t *testing.T) {
 		from   int64
 		whence int
 		want   int64
-	}{{0, unix.SEEK_DATA, 64 << 20}, {0, unix.SEEK_HOLE, 0}, {64 << 20, unix.SEEK_HOLE, 64<<20 + 6}, {5 << 30, unix.SEEK_HOLE, 5<<30 + 3}, {0, unix.SEEK_END, 5<<30 + 3}} {
+	}{{0, unix.SEEK_DATA, 64 << 20}, {0, unix.SEEK_HOLE, 0}, {64 << 20, unix.SEEK_HOLE, 64<<20 + 64<<10}, {5 << 30, unix.SEEK_HOLE, 5<<30 + 3}, {0, unix.SEEK_END, 5<<30 + 3}} {
 		got, err := unix.Seek(int(reader.Fd()), seek.from, seek.whence)
 		must(t, err)
 		wantEqual(t, fmt.Sprint("seek ", seek), got, seek.want)

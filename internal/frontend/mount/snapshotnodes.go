@@ -27,11 +27,11 @@ type pastInode struct {
 	Ino      ident.Ino
 }
 
-// shownIno returns st_ino. It is the same for all hard links and on all mounts, and is never that of a live file. So cp and
-// diff do not take an old file for the present one.
+// shownIno returns st_ino. It is the same for all hard links and on all mounts, and lies above those of live files. So cp and
+// diff do not take an old file for the present one. It has 53 bits, since JavaScript would round off any more.
 func (p pastInode) shownIno() ident.Ino {
-	const past = 1 << 62
-	return past | (p.Ino+ident.Ino(uint64(p.Snapshot)*0x9e3779b97f4a7c15>>2))%past
+	const past = 1 << 52
+	return past | (p.Ino+ident.Ino(uint64(p.Snapshot)*0x9e3779b97f4a7c15>>12))%past
 }
 
 // pastRecord is what a successor needs to know of a pastNode.

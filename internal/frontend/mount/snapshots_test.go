@@ -45,7 +45,7 @@ func TestADeletedShotIsCopiedBackFromASnapshot(t *testing.T) {
 	a.write("shot/frame", "spoilt")
 	var live, old, link unix.Stat_t
 	must(t, errors.Join(unix.Stat(b.path("shot/frame"), &live), unix.Stat(b.past(name, "shot/frame"), &old), unix.Stat(b.past(name, "shot/link"), &link)))
-	if live.Ino == old.Ino || link.Ino != old.Ino {
+	if live.Ino == old.Ino || link.Ino != old.Ino || old.Ino >= 1<<53 { // JavaScript has no more bits.
 		t.Errorf("the file has inode %d, its old version %d, and the link to that %d", live.Ino, old.Ino, link.Ino)
 	}
 	must(t, os.RemoveAll(a.path("shot")))

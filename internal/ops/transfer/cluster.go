@@ -173,7 +173,7 @@ func (c *cluster) open(_ context.Context, file *node) (contents, error) {
 }
 
 func (f *clusterFile) seek(ctx context.Context, offset uint64, hole bool) (uint64, error) {
-	return f.tree.SeekExtent(ctx, f.inode.Ino, offset, hole, false)
+	return f.tree.SeekExtent(ctx, f.inode.Ino, offset, 1, hole, false)
 }
 
 func (f *clusterFile) read(ctx context.Context, buf []byte, offset uint64) error {

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Allocate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -25,6 +25,7 @@ func (z *Allocate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Length)
 	o = msgp.AppendBool(o, z.Zero)
 	o = msgp.AppendBool(o, z.KeepSize)
+	o = msgp.AppendBool(o, z.Reserve)
 	return
 }
 
@@ -77,6 +78,14 @@ func (z *Allocate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reserve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -91,7 +100,7 @@ func (z *Allocate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Allocate) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

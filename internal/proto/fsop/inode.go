@@ -55,6 +55,8 @@ type Attr struct {
 	ImmutableAt ident.Pos // where it last got FixedContents or FixedAttrs, or a later salvage that left those; or zero
 	// ACL is empty unless it says more than the mode, which then has its mask in the group's place.
 	ACL, DefaultACL ACL
+	// Reserved is the least that st_blocks shows, after fallocate. It holds no room, counts against no quota, and may be dropped.
+	Reserved uint64
 }
 
 // Type returns the S_IFMT bits of the mode.

@@ -42,8 +42,8 @@ func (z ACL) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -98,6 +98,7 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, string(z.ACL))
 	o = msgp.AppendString(o, string(z.DefaultACL))
+	o = msgp.AppendUint64(o, z.Reserved)
 	return
 }
 
@@ -306,6 +307,14 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -320,7 +329,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize() + msgp.Uint8Size + z.ImmutableAt.Msgsize() + msgp.StringPrefixSize + len(string(z.ACL)) + msgp.StringPrefixSize + len(string(z.DefaultACL))
+	s = 3 + z.Ino.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + z.Version.Msgsize() + z.DataVersion.Msgsize() + z.Parent.Msgsize() + msgp.BoolSize + z.Writer.Msgsize() + z.UndoneAt.Msgsize() + z.Project.Msgsize() + msgp.Uint8Size + z.ImmutableAt.Msgsize() + msgp.StringPrefixSize + len(string(z.ACL)) + msgp.StringPrefixSize + len(string(z.DefaultACL)) + msgp.Uint64Size
 	return
 }
 

@@ -51,7 +51,7 @@ func (t *Txn) checkFence(req *Request) error {
 	return err
 }
 
-// TestLock returns a lock that keeps want from being taken, or one of type fsop.Unlocked. If only silent clients' locks
+// TestLock returns the lowest lock that keeps want from being taken, or one of type fsop.Unlocked. If only silent clients' locks
 // do, it breaks them.
 func (t *Txn) TestLock(ino ident.Ino, want fsop.Lock, silent Silence) (fsop.Lock, error) {
 	held, err := t.locks(ino)
@@ -60,7 +60,7 @@ func (t *Txn) TestLock(ino ident.Ino, want fsop.Lock, silent Silence) (fsop.Lock
 	}
 	want = ranged(want)
 	var rivals []ident.Client
-	for _, l := range held {
+	for _, l := range slices.SortedStableFunc(slices.Values(held), func(a, b fsop.Lock) int { return cmp.Compare(a.First, b.First) }) {
 		switch {
 		case !conflicts(l, want):
 		case l.Client == want.Client || !silent(l.Client):

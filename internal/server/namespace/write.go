@@ -123,6 +123,9 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 	if err := t.zeroAtOnce(node, size, node.Size); err != nil {
 		return err
 	}
+	if size <= node.Size { // That also frees what lies past the end.
+		node.Reserved = min(node.Reserved, size)
+	}
 	if t.setSize(node, size); size == 0 && t.closer != 0 { // Nothing is left of the others' work.
 		node.Closer, node.Writers = 0, nil
 	}
@@ -149,11 +152,24 @@ func (t *Txn) allocate(req *Request) (fsop.Attr, error) {
 	if !a.KeepSize {
 		t.setSize(&node, max(node.Size, a.Offset+a.Length))
 	}
+	node.Reserved = reservedAfter(&node.Attr, a)
 	if err := t.contentsChanged(&node, &req.User); err != nil {
 		return fsop.Attr{}, err
 	}
 	t.putInode(&node)
 	return node.Attr, nil
+}
+
+// reservedAfter returns a file's Reserved after an allocation. It does not know which ranges that has counted, so it takes each
+// for a new one, up to the file's whole length.
+func reservedAfter(file *fsop.Attr, a *fsop.Allocate) uint64 {
+	switch length := max(file.Size, file.Reserved); {
+	case a.Reserve:
+		return min(max(file.Reserved, file.Allocated)+a.Length, max(length, a.Offset+a.Length))
+	case a.Zero && a.Offset < length:
+		return file.Reserved - min(file.Reserved, a.Length, length-a.Offset)
+	}
+	return file.Reserved
 }
 
 // zero makes the bytes from one offset up to another read as zeros, in as many records as that takes. It is for a file that
