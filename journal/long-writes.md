@@ -1,5 +1,7 @@
 # Long writes as chains
 
+Since 0.7.0 only `copy_file_range` and the Go client make chains. Those of `write` [gave wrong counts](bugs/F212-a-long-write-lands-more-than-it-reports.md), and the block size that fed them [broke programs](bugs/F204-an-empty-files-block-size.md).
+
 ## The problem
 `cp` ran at 0.26 of MooseFS's speed. It wrote 1 MiB at a time, and each write crossed to the owner, then to the replicas, and then to their disks, while every other stage was idle.
 A longer call gained nothing, since the kernel sends a direct write one request at a time, and the Go client did the same.

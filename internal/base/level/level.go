@@ -72,8 +72,5 @@ func (g Gate) Check(at Level) error {
 // EarlierWriters is the level from which a shard stores the writers of a file that a later one has displaced.
 var EarlierWriters = Gate{6, "storing a file's earlier writers"}
 
-// ChainedWrites have a condition that a node of 0.5.0 would ignore.
-var ChainedWrites = Gate{6, "chaining the pieces of a long write"}
-
 // CheckedBackups is the level of a backup whose snapshot is known to need only packs that its checkpoints list. 0.5.0 did not check.
 var CheckedBackups = Gate{6, "pruning by a backup's lists"}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -35,7 +34,7 @@ const (
 // Piece is one write of a chain, with at most fsop.MaxIO bytes.
 type Piece struct {
 	Data []byte
-	// Receipt is as in WithReceipt, and must be blank. It may be nil.
+	// Receipt is as in WithReceipt, and must not be a predecessor's. It may be nil.
 	Receipt *Receipt
 }
 
@@ -70,7 +69,7 @@ func linkOf(ctx context.Context, change *fsop.Change) *link {
 
 // MayChain reports whether WriteChain is worth the preparing of several pieces.
 func (c *Client) MayChain() bool {
-	return c.background == nil && level.ChainedWrites.Open(c.Level()) && int64(c.clock.Now()) >= c.chains.restUntil.Load()
+	return c.background == nil && int64(c.clock.Now()) >= c.chains.restUntil.Load()
 }
 
 // WriteChain writes pieces one after another from an offset, and may stop after any of them. MayChain must have allowed it.
@@ -115,13 +114,20 @@ func (f *File) WriteChain(ctx context.Context, user fsop.User, offset uint64, pi
 	return written, failureOf(links[made:])
 }
 
-// SettlePiece withdraws a piece of a predecessor's chain, or returns it if it has been made.
-func (f *File) SettlePiece(ctx context.Context, piece *Receipt) (Written, error) {
-	written, err := f.client.SettleRepeat(WithReceipt(ctx, piece), 0)
-	if written.Bytes > 0 {
-		f.client.noteMade(&fsop.Change{Write: &fsop.Write{Ino: f.ino}}, &written.Attr)
+// SettleChain withdraws the pieces that a predecessor has left unmade, and frees their receipts for others. It returns the
+// furthest piece that has been made, with its receipt, which is nil if there is none.
+func (f *File) SettleChain(ctx context.Context, pieces []*Receipt) (last Written, proof *Receipt, _ error) {
+	for _, piece := range pieces {
+		written, err := f.client.SettleRepeat(ctx, piece)
+		if err != nil {
+			return Written{}, nil, err
+		} else if written.Bytes == 0 {
+			continue
+		} else if f.client.noteMade(&fsop.Change{Write: &fsop.Write{Ino: f.ino}}, &written.Attr); written.End > last.End {
+			last, proof = written, piece
+		}
 	}
-	return written, err
+	return last, proof, nil
 }
 
 // reserveLinks waits only for the first piece's slot, since a chain that held some and waited for more could wait for ever.

@@ -153,19 +153,17 @@ func (t *tickets) receiptFor(ctx context.Context, change *fsop.Change) (r *Recei
 	return r, repeated
 }
 
-// isRepeated reports whether a predecessor has recorded a change for the call that a context belongs to.
-func (t *tickets) isRepeated(ctx context.Context) bool {
-	r, _ := ctx.Value(receiptKey{}).(*Receipt)
+// isInherited reports whether a predecessor has recorded a change that is yet to be repeated.
+func (t *tickets) isInherited(r *Receipt) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.inherited[r]
 }
 
-// SettleRepeat is for a call that reads the bytes which it is about to write. If a predecessor has sent another number of them,
-// the two writes cannot share a ticket. So it withdraws the first, or returns it if it has been made.
-func (c *Client) SettleRepeat(ctx context.Context, length int) (Written, error) {
-	r, _ := ctx.Value(receiptKey{}).(*Receipt)
-	if !c.tickets.isRepeated(ctx) || r.length == uint32(length) {
+// SettleRepeat is for a call that reads the bytes which it writes, and so may find others than a predecessor has sent. The two
+// writes cannot share a ticket. So it withdraws the first, or returns it if it has been made. The receipt can then be used again.
+func (c *Client) SettleRepeat(ctx context.Context, r *Receipt) (Written, error) {
+	if !c.tickets.isInherited(r) {
 		return Written{}, nil
 	}
 	if r.state.Load() == issued {
@@ -182,6 +180,7 @@ func (c *Client) SettleRepeat(ctx context.Context, length int) (Written, error) 
 		r.settle(result, nil)
 		c.tickets.slots.release(d.shard, inquiry.Ticket.Slot)
 	}
+	c.Discard(r)
 	result, err := c.recordedResult(ctx, r)
 	return Written{Bytes: int(r.length), End: result.Offset + uint64(r.length), Attr: result.Attr}, err
 }

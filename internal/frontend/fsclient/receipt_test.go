@@ -66,7 +66,10 @@ func afterRepeatedAppends(ctx context.Context, p pair, more string) string {
 		must(client.SetAttr(ctx, root, fsop.SetAttr{Ino: f.Ino(), MtimeNow: true}))
 		_, err := client.Create(fsclient.WithReceipt(ctx, left), root, fsop.Create{Dir: ident.Root, Name: "log", Mode: syscall.S_IFREG})
 		p.want(err, syscall.EEXIST)
-		written := must(client.SettleRepeat(fsclient.WithReceipt(ctx, left), len(stage.data+more)))
+		var written fsclient.Written
+		if more != "" {
+			written = must(client.SettleRepeat(ctx, left))
+		}
 		if written.Bytes == 0 {
 			written = must(client.Open(f.Ino()).Append(fsclient.WithReceipt(ctx, left), root, []byte(stage.data+more)))
 		}

@@ -16,8 +16,6 @@ func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
 	text := randomText(1, 8*fusedev.MaxIO+5)
 	m.write("from", text)
 	from, to := m.open("from", os.O_RDONLY), m.open("to", os.O_RDWR|os.O_CREATE)
-	wantEqual(t, "the block size of an empty file", int(m.stat("to").Blksize), 8*fusedev.MaxIO)
-	wantEqual(t, "the block size of a file with bytes", int(m.stat("from").Blksize), 64<<10)
 	m.read()
 	for copied := 1; copied > 0; {
 		var err error
@@ -70,4 +68,58 @@ func TestACopyOfAShrinkingFileOutlivesTheServingProcess(t *testing.T) {
 	b.crash()
 	must(t, copier.Wait())
 	a.wantContent("to", "ab"[:copied])
+}
+
+func TestASuccessorCopiesNoPieceAgain(t *testing.T) {
+	a, b := withKeeper(t, mount.RulePromptReplies)
+	if allowsStores(t) {
+		t.Skip("the kernel copies by itself where mappings can be written")
+	}
+	text := randomText(1, 20*fusedev.MaxIO+9)
+	a.write("from", text)
+	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
+	rival := a.open("to", os.O_WRONLY)
+	var copier errgroup.Group
+	var copied int
+	copier.Go(func() (err error) {
+		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
+		return err
+	})
+	eventually(t, "the pieces are made", func() bool { return a.stat("to").Size == int64(len(text)) })
+	writeAt(t, rival, int64(len(text)-5), "later")
+	writeAt(t, rival, 0, "early")
+	b.crash()
+	must(t, copier.Wait())
+	wantEqual(t, "the count", copied, len(text))
+	a.wantContent("to", "early"+text[5:len(text)-5]+"later")
+	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
+}
+
+// The other worker marks each piece as soon as it shows, so one that is copied again loses its mark.
+func TestALongCopyOutlivesCrashesAtAnyMoment(t *testing.T) {
+	a, b := withKeeper(t)
+	const pieces = 40
+	text := []byte(randomText(1, pieces*fusedev.MaxIO))
+	a.write("from", string(text))
+	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
+	rival := a.open("to", os.O_WRONLY)
+	var copier errgroup.Group
+	var copied int
+	copier.Go(func() (err error) {
+		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
+		return err
+	})
+	for piece := range pieces {
+		at := piece * fusedev.MaxIO
+		eventually(t, "a piece is made", func() bool { return a.stat("to").Size > int64(at) })
+		if piece == 0 || piece == 12 || piece == 24 {
+			b.crash()
+		}
+		text[at] ^= 1
+		writeAt(t, rival, int64(at), string(text[at:at+1]))
+	}
+	must(t, copier.Wait())
+	wantEqual(t, "the count", copied, len(text))
+	a.wantContent("to", string(text))
+	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
 }

@@ -138,7 +138,6 @@ func serveHost(dir string, shards int, stages []func(*simcluster.Cluster), answe
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	defer volume.RuleProofFollows.Omit()() // No answer waits for that sync, which comes at a time of its own.
-	defer mount.RuleLoneWriters.Omit()()   // A test has several threads.
 	c, err := simcluster.Up(ctx, simcluster.Options{
 		Shards: shards, JournalBytes: 512 << 20, CacheBytes: 128 << 20, FlushAfter: time.Hour, Bucket: &bucket.MemoryOptions{},
 	})

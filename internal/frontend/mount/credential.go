@@ -15,10 +15,10 @@ import (
 
 // holder is the part of an identity that a new credential changes.
 type holder struct {
-	// Credential is the first one. It is empty once there is a Replacement, so that release 0.5.0 refuses to take over: it
-	// would be another client, without the locks and the receipts.
+	// Credential is the first one. It is saved as a Replacement, so that release 0.5.0 refuses to take over: that knows neither
+	// a chain's receipts nor another credential.
 	Credential  []byte
-	Replacement []byte // A finalized identity has even the first one here.
+	Replacement []byte
 	FirstSerial uint64 // is set once the first one has been replaced
 }
 

@@ -31,12 +31,19 @@ type jobRound struct {
 }
 
 // admit comes before each request is handled.
-func (j *jobs) admit(r *request) {
+func (j *jobs) admit(r *request) { j.charge(r, workOf) }
+
+// admitCopied comes after each step of a copy.
+func (j *jobs) admitCopied(r *request, bytes int) {
+	j.charge(r, func(*request) (fsop.Job, bool) { return fsop.Job{Written: uint64(bytes)}, true })
+}
+
+func (j *jobs) charge(r *request, workOf func(*request) (work fsop.Job, mayWait bool)) {
 	counting, slowing := j.open.Load() > 0, len(j.fs.client.Policy().Slowings) > 0
 	if !counting && !slowing || r.Pid == 0 {
 		return
 	}
-	work, mayWait := j.workOf(r)
+	work, mayWait := workOf(r)
 	for _, round := range j.rounds.Range {
 		round.(*jobRound).add(r, j.folderOf(r), &work)
 	}
@@ -46,7 +53,7 @@ func (j *jobs) admit(r *request) {
 }
 
 // workOf also reports whether the request may be delayed. Others may be waiting for a step of a path, a page or a lock.
-func (j *jobs) workOf(r *request) (work fsop.Job, mayWait bool) {
+func workOf(r *request) (work fsop.Job, mayWait bool) {
 	switch work.Calls = 1; r.Op() {
 	case fusedev.Read:
 		in, _ := fusedev.Parse[fuse.ReadIn](r)
@@ -56,26 +63,15 @@ func (j *jobs) workOf(r *request) (work fsop.Job, mayWait bool) {
 		in, _ := fusedev.Parse[fuse.WriteIn](r)
 		work.Changes, work.Written = 1, uint64(in.Size)
 		return work, in.WriteFlags&fuse.WRITE_CACHE == 0
-	case fusedev.CopyRange:
-		in, _ := fusedev.Parse[fuse.CopyFileRangeIn](r)
-		work.Changes, work.Written = 1, min(in.Len, j.fs.mostCopied(r), max(in.OffIn, j.sizeOf(r.Node()))-in.OffIn)
-		return work, true
 	case fusedev.Open, fusedev.Opendir:
 		return work, true
 	case fusedev.Create, fusedev.Tmpfile, fusedev.Mknod, fusedev.Mkdir, fusedev.Symlink, fusedev.Link, fusedev.Unlink, fusedev.Rmdir,
-		fusedev.Rename, fusedev.Rename2, fusedev.Setattr, fusedev.Setxattr, fusedev.Removexattr, fusedev.Fallocate:
+		fusedev.Rename, fusedev.Rename2, fusedev.Setattr, fusedev.Setxattr, fusedev.Removexattr, fusedev.Fallocate, fusedev.CopyRange:
 		work.Changes = 1
 		return work, true
 	default:
 		return work, false
 	}
-}
-
-func (j *jobs) sizeOf(id fusedev.NodeID) uint64 {
-	if n := j.fs.node(id); n != nil {
-		return n.lastAttr().Size
-	}
-	return 0
 }
 
 func (j *jobs) folderOf(r *request) ident.Ino {

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
-	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/keeper"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -181,9 +180,6 @@ func (fs *fileSystem) ioctl(r *request, _ *node) error {
 	case in.Cmd == restartCommand && r.Replayed() && fs.state.ending == keeper.Retired:
 	case in.Cmd == restartCommand:
 		refusal = fs.state.link.Restart(r.Context())
-		if fs.state.noteLevel(fs.client.Level()) && strings.Contains(refusal.Error(), unreadIdentity) {
-			refusal = fmt.Errorf("%w. The upgrade has been finalized, so release %s cannot take this mount over: install the newer one again", refusal, level.PreviousRelease)
-		}
 	case r.Replayed() && bytes.Equal(pem, fs.identity.pem()):
 	default: // An interrupt does not call the restart off, so it must not take the credential back either.
 		refusal = fs.replacer.replace(fs.ctx, fs.identity.holder, pem)

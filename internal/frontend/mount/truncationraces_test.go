@@ -1,9 +1,9 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
 
 // wantCutOnceBothReturn repeats a race until the truncation did not have to wait longer than a mount lets it.
@@ -64,16 +63,13 @@ func TestATruncationWaitsForAnUnansweredChangeThatItOvertakes(t *testing.T) {
 
 // The gate stands for a writer that is starved between the requests of a call whose pieces are all made.
 func TestATruncationWaitsForASlowCallerThatItOvertakes(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLoneWriters)
-	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, randomText(1, 2*fusedev.MaxIO), 0)
+	a, b := twoMounts(t, mount.RuleNoGates)
+	f, parts := b.open("frame", os.O_RDWR|os.O_CREATE), slices.Repeat([][]byte{{'w'}}, 300) // The kernel splits them after 256.
 	rival := a.open("frame", os.O_WRONLY)
 	wantCutOnceBothReturn(t, func() (int64, time.Duration) {
 		must(t, f.Truncate(0))
-		finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() error { return errorOf(f.WriteAt(buffer, 0)) })
-		if a.stat("frame").Size < int64(len(buffer)) { // The client is resting from chains.
-			must(t, finish())
-			return 0, mount.OvertakenLimit
-		}
+		finish := b.heldUp(mount.AtWrite, "256", func() error { return errorOf(unix.Pwritev(int(f.Fd()), parts, 0)) })
+		wantEqual(t, "the size between the requests", a.stat("frame").Size, int64(len(parts)))
 		var truncater errgroup.Group
 		began := time.Now()
 		truncater.Go(func() error { return rival.Truncate(5) })

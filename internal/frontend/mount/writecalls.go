@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -186,9 +187,14 @@ func (w *writeRequest) endsElsewhere() bool {
 	return err == nil && kernel.Size != w.in.Offset
 }
 
+// mayReach reports whether the kernel is known to cut the call at no limit of size before an end (generic_write_check_limits).
+func (w *writeRequest) mayReach(end uint64) bool {
+	return (end <= math.MaxInt32 || w.in.Flags&thread.LargeFile != 0) && w.Thread().MayGrowFilesTo(end)
+}
+
 // wholeOf returns all that a call writes, if the request is its first piece and the kernel will send all the rest.
 func (w *writeRequest) wholeOf(t *thread.Transfer, appends bool) *wholeWrite {
-	if t.Async || t.Length() > fusedev.MaxIO || !w.Thread().MayGrowFilesTo(w.in.Offset+t.Length()) {
+	if t.Async || t.Length() > fusedev.MaxIO || !w.mayReach(w.in.Offset+t.Length()) {
 		return nil
 	}
 	// An asynchronous request can have the same bytes as the start of its thread's call.

@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-// MostFurtherNotes is how many more notes a large write or a copy can have, for changes that it makes beside its own.
+// MostFurtherNotes is how many more notes a copy can have, for changes that it makes beside its own.
 const MostFurtherNotes = 7
 
 // further lies at the end of a buffer, where no request is read to.
@@ -18,15 +18,14 @@ const furtherAt = bufferSize - unsafe.Sizeof(further{})
 
 func (r *Request) further() *further { return (*further)(unsafe.Pointer(&r.buf[furtherAt])) }
 
-// BeginFurtherNotes returns zeroed memory that is kept as Notes is. The request must be new, and a copy or a write of at least half of MaxIO.
-func (r *Request) BeginFurtherNotes() *[MostFurtherNotes][NotesSize]byte {
+// BeginFurtherNotes gives a copy zeroed memory that is kept as Notes is.
+func (r *Request) BeginFurtherNotes() {
 	f := r.further()
 	clear(f.notes[:])
 	f.unique.Store(r.Unique)
-	return &f.notes
 }
 
-// FurtherNotes returns those that have been begun for the request, as by a predecessor.
+// FurtherNotes returns those that have been begun for the request, as by a predecessor. Release 0.6.0 also has them for writes.
 func (r *Request) FurtherNotes() (notes []*[NotesSize]byte) {
 	if r.cell.buffer == inCell || r.further().unique.Load() != r.Unique {
 		return nil

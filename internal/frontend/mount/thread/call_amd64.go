@@ -38,3 +38,6 @@ var oldChownCalls = []uint64{unix.SYS_CHOWN, unix.SYS_LCHOWN}
 
 // narrowChownCalls are those of a 32-bit program.
 var narrowChownCalls = []uint64{16, 95, 182, 198, 207, 212, 298}
+
+// LargeFile is the kernel's O_LARGEFILE, which only a 32-bit program's descriptor can lack.
+const LargeFile = 0x8000

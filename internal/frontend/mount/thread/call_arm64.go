@@ -31,3 +31,6 @@ var oldChownCalls []uint64
 
 // narrowChownCalls are those of a 32-bit program.
 var narrowChownCalls = []uint64{16, 95, 182, 198, 207, 212, 325}
+
+// LargeFile is the kernel's O_LARGEFILE, which only a 32-bit program's descriptor can lack.
+const LargeFile = 0x20000

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -67,7 +68,7 @@ func TestALongWriteIsMadeOnceWhateverItsShape(t *testing.T) {
 }
 
 func TestALongWriteEndsWhereItsBufferDoes(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleLoneWriters)
+	a, b := twoMounts(t)
 	const readable = 3 * fusedev.MaxIO
 	text := randomText(1, 6*fusedev.MaxIO)
 	buffer := longBuffer(t, text, 0)
@@ -78,8 +79,7 @@ func TestALongWriteEndsWhereItsBufferDoes(t *testing.T) {
 	a.wantContent("frame", text[:readable])
 }
 
-// wantCountLanded disturbs a write of 8 MiB between its first two requests. The writing thread opens the file, since nothing is
-// written ahead for any other.
+// wantCountLanded disturbs a write of 8 MiB between its first two requests.
 func wantCountLanded(a, b folder, buffer []byte, disturb func()) {
 	written := 0
 	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() error {
@@ -102,7 +102,7 @@ func TestALongWriteLandsItsCountThoughAnotherThreadTakesItsBuffer(t *testing.T) 
 }
 
 func TestALongWriteLandsItsCountThoughItsSourceIsTruncated(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLoneWriters)
+	a, b := twoMounts(t, mount.RuleNoGates)
 	source, err := os.Create(filepath.Join(t.TempDir(), "source"))
 	must(t, err)
 	defer source.Close()
@@ -113,62 +113,79 @@ func TestALongWriteLandsItsCountThoughItsSourceIsTruncated(t *testing.T) {
 	wantCountLanded(a, b, buffer, func() { must(t, source.Truncate(3*fusedev.MaxIO)) })
 }
 
-func TestALongWriteLandsItsCountThoughItsMountIsStopped(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates, mount.RuleLoneWriters)
-	fd, err := unix.Open(b.path("frame"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
-	must(t, err)
-	defer func() { _ = unix.Close(fd) }() // The mount is gone.
-	buffer, written := longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0), 0
-	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() (err error) {
-		written, err = unix.Write(fd, buffer)
-		return err
-	})
-	b.signal(t, unix.SIGTERM)
-	time.Sleep(100 * time.Millisecond)
+// Whoever shares a killed writer's descriptor or memory goes by a count of the requests that were answered.
+func TestNoPieceOfALongWriteLandsBeforeItsRequest(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	job := exec.Command("dd", "if=/dev/zero", "bs=4M", "count=1", "iflag=fullblock", "of="+b.path("frame"))
+	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), job.Run)
+	if size := a.stat("frame").Size; size != fusedev.MaxIO {
+		t.Errorf("%d bytes have landed after one request", size)
+	}
 	must(t, finish())
-	must(t, b.process.Wait())
-	wantEqual(t, "the size", a.stat("frame").Size, int64(written))
 }
 
-// Whoever shares a killed writer's descriptor goes on at its offset, which counts only the requests that were answered.
-func TestOnlyAWriterThatHasOpenedItsFileIsWrittenAhead(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleNoGates)
-	for name, want := range map[string]int64{"own": 4 * fusedev.MaxIO, "shared": fusedev.MaxIO} {
-		job := exec.Command("dd", "if=/dev/zero", "bs=4M", "count=1", "iflag=fullblock")
-		if name == "own" {
-			job.Args = append(job.Args, "of="+b.path(name))
-		} else {
-			job.Stdout = b.open(name, os.O_WRONLY|os.O_CREATE)
+// The kernel cuts the writes of a program without large files at 2 GiB less one byte. It splits this vector after 256 parts.
+func TestASplitWriteLandsNothingPastTheLimitOfA32BitProgram(t *testing.T) {
+	const source = `
+static char byte = 'w'; static struct { char *at; int length; } parts[300];
+static int call(int n, int a, int b, int c) { __asm__ volatile("int $0x80" : "+a"(n) : "b"(a), "c"(b), "d"(c) : "memory"); return n; }
+void _start(void) {
+	for (int i = 0; i < 300; i++) parts[i].at = &byte, parts[i].length = 1;
+	int fd = call(5, (int)"frame", 1, 0);
+	call(19, fd, 0x7fffffff - 280, 0);
+	call(1, call(146, fd, (int)parts, 300) != 280, 0, 0);
+}`
+	a, b := twoMounts(t)
+	writer := filepath.Join(t.TempDir(), "writer")
+	build := exec.Command("cc", "-m32", "-static", "-nostdlib", "-fno-pie", "-fno-stack-protector", "-o", writer, "-x", "c", "-")
+	if build.Stdin = strings.NewReader(source); build.Run() != nil {
+		t.Skip("no C compiler builds for i386")
+	}
+	a.write("frame", "")
+	job := exec.Command(writer)
+	job.Dir = b.root
+	if err := job.Run(); errors.Is(err, unix.ENOEXEC) {
+		t.Skip("this kernel runs no 32-bit programs")
+	} else {
+		must(t, err)
+	}
+	wantEqual(t, "the size", a.stat("frame").Size, math.MaxInt32)
+}
+
+// The previous release writes pieces ahead of their requests. Each has another worker's mark as soon as it shows, so one that is
+// made again loses that.
+func TestNoPieceOfALongWriteIsMadeAgainAcrossAnUpgradeAndBack(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Shards: 1, Level: level.Previous})
+	previous, installed := devtest.ReleasedBinary(t, level.Previous), filepath.Join(t.TempDir(), "shoal")
+	install := func(binary string) { must(t, exec.Command("install", binary, installed).Run()) }
+	install(previous)
+	a := folder{root: "."}.mountedByProgram(t, c, program, c.CredentialFile(creds.Client))
+	b := folder{root: "."}.mountedByProgram(t, c, installed, c.CredentialFile(creds.Client))
+	for _, next := range []string{program, previous} {
+		a.write("frame", "")
+		rival := a.open("frame", os.O_RDWR)
+		job := exec.Command("dd", "if=/dev/zero", "bs=8M", "count=12", "iflag=fullblock", "conv=notrunc", "of="+b.path("frame"))
+		install(next)
+		var both errgroup.Group
+		both.Go(job.Run)
+		for at := int64(0); at < 96*fusedev.MaxIO; at += fusedev.MaxIO {
+			eventually(t, "a piece is made", func() bool { return a.stat("frame").Size > at+fusedev.MaxIO/2 })
+			if writeAt(t, rival, at+fusedev.MaxIO/2, "m"); at == 0 {
+				both.Go(func() error { return runProgram("remount", b.root) })
+			}
 		}
-		finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), job.Run)
-		wantEqual(t, "the size of "+name, a.stat(name).Size, want)
-		must(t, finish())
+		must(t, both.Wait())
+		wantEqual(t, "the size", b.stat("frame").Size, 96*fusedev.MaxIO)
+		for at := int64(fusedev.MaxIO / 2); at < 96*fusedev.MaxIO; at += fusedev.MaxIO {
+			wantEqual(t, fmt.Sprint("the mark at ", at), readAt(t, rival, at, 1), "m")
+		}
 	}
 }
 
-// The crash must come before the late reply to the first request, by when all the pieces are made.
-func TestASuccessorMakesNoPieceOfALongWriteAgain(t *testing.T) {
-	a, b := withKeeper(t, mount.RulePromptReplies, mount.RuleLoneWriters)
-	text := randomText(1, 4*fusedev.MaxIO)
-	f, buffer := b.open("frame", os.O_WRONLY|os.O_CREATE), longBuffer(t, text, 0)
-	rival := a.open("frame", os.O_WRONLY)
-	var writer errgroup.Group
-	writer.Go(func() error {
-		_, err := f.Write(buffer)
-		return err
-	})
-	eventually(t, "a piece is made", func() bool { return a.stat("frame").Size > 0 })
-	clear(buffer[fusedev.MaxIO:]) // Any piece that the mount has not taken ahead, or takes again, now shows.
-	eventually(t, "the pieces are made", func() bool { return a.stat("frame").Size == int64(len(text)) })
-	writeAt(t, rival, int64(len(text)-5), "later")
-	b.crash()
-	must(t, writer.Wait())
-	a.wantContent("frame", text[:len(text)-5]+"later")
-	wantEqual(t, "the kernel's size", kernelsSize(t, f), int64(len(text)))
-}
-
 func TestLongWritesOutliveCrashesAtAnyMoment(t *testing.T) {
-	a, b := withKeeper(t, mount.RuleLoneWriters)
+	a, b := withKeeper(t)
 	text := randomText(1, 11*fusedev.MaxIO)
 	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, text, 7)
 	for round := range 4 {
@@ -187,65 +204,9 @@ func TestLongWritesOutliveCrashesAtAnyMoment(t *testing.T) {
 	}
 }
 
-func TestASuccessorCopiesNoPieceAgain(t *testing.T) {
-	a, b := withKeeper(t, mount.RulePromptReplies)
-	if allowsStores(t) {
-		t.Skip("the kernel copies by itself where mappings can be written")
-	}
-	text := randomText(1, 2*fusedev.MaxIO+9)
-	a.write("from", text)
-	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
-	rival := a.open("to", os.O_WRONLY)
-	var copier errgroup.Group
-	var copied int
-	copier.Go(func() (err error) {
-		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
-		return err
-	})
-	eventually(t, "the pieces are made", func() bool { return a.stat("to").Size == int64(len(text)) })
-	writeAt(t, rival, int64(len(text)-5), "later")
-	b.crash()
-	must(t, copier.Wait())
-	wantEqual(t, "the count", copied, len(text))
-	a.wantContent("to", text[:len(text)-5]+"later")
-	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
-}
-
-// The previous release knows nothing of a chain's receipts, and would make its pieces again.
-func TestAMountGoesBackToThePreviousReleaseOnlyUntilTheUpgradeIsFinalized(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
-	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Shards: 1, Level: level.Previous})
-	previous, installed := devtest.ReleasedBinary(t, level.Previous), filepath.Join(t.TempDir(), "shoal")
-	install := func(binary string) { must(t, exec.Command("install", binary, installed).Run()) }
-	mountAnew := func() folder {
-		install(program)
-		return folder{root: "."}.mountedByProgram(t, c, installed, c.CredentialFile(creds.Client))
-	}
-	remount := func(m folder, binary string) error {
-		install(binary)
-		return runProgram("remount", m.root)
-	}
-	early, text := mountAnew(), randomText(1, 3*fusedev.MaxIO)
-	f := early.open("frame", os.O_RDWR|os.O_CREATE)
-	writeAt(t, f, 0, text)
-	must(t, remount(early, previous))
-	must(t, remount(early, program))
-
-	must(t, c.Finalize(t.Context()))
-	late := mountAnew()
-	wantRefusal(t, remount(late, previous), "has been finalized")
-	must(t, remount(early, program)) // Its successor hears of the level before it writes.
-	writeAt(t, f, 0, "first")
-	writeAt(t, f, 0, text)
-	wantRefusal(t, remount(early, previous), "has been finalized")
-	must(t, remount(early, program))
-	late.wantContent("frame", text)
-}
-
-// The write's replies raise the kernel's size, though the other mount has truncated the file since its pieces were made.
+// The write's last reply raises the kernel's size, though the other mount has truncated the file since its piece was made.
 func TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken(t *testing.T) {
-	a, b := twoMounts(t, mount.RuleLoneWriters)
+	a, b := twoMounts(t)
 	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0)
 	rival := a.open("frame", os.O_WRONLY)
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && !t.Failed(); {
