@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -112,5 +113,31 @@ func TestAWorkersFlockBindsAClientOfGanesha(t *testing.T) {
 		t.Error(errUnbound)
 	} else if !errors.Is(err, nfsDenied) {
 		t.Error(err)
+	}
+}
+
+// Each save is another chance for Ganesha to keep a descriptor, which would count as a writer.
+func TestAScriptThatIsSavedThroughGaneshaRunsOnTheFarm(t *testing.T) {
+	cluster, worker, artist := withGanesha(t, false)
+	administer(t, cluster, "touch render.sh; chmod 777 render.sh")
+	for range 3 {
+		must(t, artist.save("render.sh", "#!/bin/sh\n"))
+		for end := time.Now().Add(15 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+			if err := exec.CommandContext(t.Context(), worker.path("render.sh")).Run(); !errors.Is(err, unix.ETXTBSY) || time.Now().After(end) {
+				must(t, err)
+				break
+			}
+		}
+	}
+}
+
+func TestGaneshaEmptiesNoFileThatHasGotAnACL(t *testing.T) {
+	need(t, "setfacl")
+	cluster, _, artist := withGanesha(t, true)
+	administer(t, cluster, "touch plain plate; chmod 666 plain plate")
+	must(t, errors.Join(artist.save("plain", "pixels"), artist.empty("plain"), artist.save("plate", "pixels")))
+	administer(t, cluster, fmt.Sprintf("setfacl -m u:%d:r plate", nfsUser))
+	if err := artist.empty("plate"); !errors.Is(err, nfsAccess) {
+		t.Errorf("a user who may only read it got %v", err)
 	}
 }

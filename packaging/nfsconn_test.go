@@ -31,6 +31,7 @@ const (
 
 const (
 	opClose         = 4
+	opCommit        = 5
 	opGetAttributes = 9
 	opGetHandle     = 10
 	opLock          = 12
@@ -41,6 +42,7 @@ const (
 	opPutRoot       = 24
 	opRead          = 25
 	opList          = 26
+	opSetAttributes = 34
 	opSetClient     = 35
 	opConfirmClient = 36
 	opWrite         = 38
@@ -106,9 +108,12 @@ type nfsFile struct {
 	state  [16]byte
 }
 
-// open is for reading. Each open has an owner of its own, whose calls are numbered from zero.
-func (c *nfsConn) open(name string) (nfsFile, error) {
-	opened, err := c.at(path.Dir(name), opOpen, 0, 1, 0, c.client, rand.Text(), 0, 0, path.Base(name))
+// open is for reading.
+func (c *nfsConn) open(name string) (nfsFile, error) { return c.openFor(name, 1) }
+
+// openFor gives each open an owner of its own, whose calls are numbered from zero.
+func (c *nfsConn) openFor(name string, access int) (nfsFile, error) {
+	opened, err := c.at(path.Dir(name), opOpen, 0, access, 0, c.client, rand.Text(), 0, 0, path.Base(name))
 	if err != nil {
 		return nfsFile{}, err
 	}
@@ -140,5 +145,24 @@ func (f nfsFile) read() error {
 // lockShared locks the whole file, as Linux's client does for flock. It can be called once.
 func (f nfsFile) lockShared() error {
 	_, err := f.call(f.handle, xdr(opLock, 1, 0, uint64(0), ^uint64(0), 1, 2, f.state, 0, f.client, rand.Text()))
+	return err
+}
+
+// save writes a file's start as an editor does: it opens it, writes, syncs and closes.
+func (c *nfsConn) save(name, text string) error {
+	const forWriting, unstable = 2, 0
+	f, err := c.openFor(name, forWriting)
+	for _, operation := range [][]byte{xdr(opWrite, f.state, uint64(0), unstable, text), xdr(opCommit, uint64(0), 0), xdr(opClose, 2, f.state)} {
+		if err == nil {
+			_, err = c.call(f.handle, operation)
+		}
+	}
+	return err
+}
+
+// empty truncates a file that is not open.
+func (c *nfsConn) empty(name string) error {
+	const size = 1 << 4
+	_, err := c.at(name, opSetAttributes, [16]byte{}, 1, size, 8, uint64(0))
 	return err
 }

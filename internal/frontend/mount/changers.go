@@ -59,16 +59,23 @@ func (c *changers) mayInclude(owner uint64) bool {
 // notingChanger wraps the handler of a request that can change a file's bytes or its size.
 func notingChanger(handler func(*fileSystem, *request, *node) error) func(*fileSystem, *request, *node) error {
 	return func(fs *fileSystem, r *request, n *node) error {
+		var through uint64
 		switch r.Op() {
 		case fusedev.Write: // The write-back of a mapping has no owner.
 			in, _ := fusedev.Parse[fuse.WriteIn](r)
+			through = in.Fh
 			n.changers.add(in.LockOwner, in.WriteFlags&fuse.WRITE_LOCKOWNER != 0)
 		case fusedev.Setattr:
 			if in, _ := fusedev.Parse[fuse.SetAttrIn](r); in.Valid&fuse.FATTR_SIZE != 0 {
+				through, _ = in.GetFh()
 				n.changers.add(in.LockOwner, in.Valid&fuse.FATTR_LOCKOWNER != 0)
 			}
 		default:
+			through = handleID(r)
 			n.changers.addAnyone()
+		}
+		if err := fs.acls.refuseGaneshasChange(r, fs.handle(through)); err != nil {
+			return err
 		}
 		return handler(fs, r, n)
 	}

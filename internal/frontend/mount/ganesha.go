@@ -17,7 +17,23 @@ func isGanesha(r *request) bool { return r.Thread().Runs("ganesha.nfsd") }
 // refuseToGanesha fails if Ganesha is opening an inode with an ACL. It opens files as root, and checks its clients' rights
 // itself. Some builds go by the mode alone, and the others mistranslate some ACLs. Both then allow too much.
 func (a *acls) refuseToGanesha(r *request, attr *fsop.Attr) error {
-	if opens := r.Op() == fusedev.Open || r.Op() == fusedev.Opendir; !opens || attr.ACL == "" || !isGanesha(r) {
+	if opens := r.Op() == fusedev.Open || r.Op() == fusedev.Opendir; !opens {
+		return nil
+	}
+	return a.refuseIfGanesha(r, attr)
+}
+
+// refuseGaneshasChange is for a change of a file's bytes through a handle, which Ganesha may have kept from before the file's ACL.
+// Its maker's handle is served, since a new file may inherit an ACL.
+func (a *acls) refuseGaneshasChange(r *request, h *handle) error {
+	if h == nil || h.flags&openedByMaker != 0 {
+		return nil
+	}
+	return a.refuseIfGanesha(r, new(h.node.lastAttr()))
+}
+
+func (a *acls) refuseIfGanesha(r *request, attr *fsop.Attr) error {
+	if attr.ACL == "" || !isGanesha(r) {
 		return nil
 	}
 	a.explain.Do(func() {
