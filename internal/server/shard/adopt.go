@@ -40,7 +40,7 @@ func (o accountant) tagNames(ctx context.Context, req *project.MetNames) (*proje
 	reply := &project.MetNames{}
 	var doubtful, rest []project.Met
 	for all := req.Met; len(all) > 0; all = rest {
-		err := o.commits.Update(ctx, func(t *namespace.Txn) (err error) {
+		err := o.commits.Update(tier.AsScan(ctx), func(t *namespace.Txn) (err error) {
 			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
 			for _, met := range all {
 				if _, err := t.Attr(met.Ino); err != nil {

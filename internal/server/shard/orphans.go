@@ -112,7 +112,7 @@ func (o *owner) purgeThrough(through ident.Pos) (damage error) {
 	names := storedNames{answered: map[ident.Shard]bool{}}
 	for more := true; more && !o.host.namesInDoubt.Load() && names.passedOver <= mostPassedOver; {
 		preview := damage == nil // a preview does not say whose block has failed
-		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
+		err := o.commits.Update(tier.AsScan(o.ctx), func(t *namespace.Txn) (err error) {
 			var missing *tier.Cold // one by one, each block would cost a request's wait and a fresh start
 			t.PreviewPurge(through, &aside, func(err error) {
 				if cold, isCold := errors.AsType[*tier.Cold](err); isCold && preview {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"syscall"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -79,7 +80,7 @@ func (o snapshotter) view(ctx context.Context, number ident.Epoch, read func(nam
 func handlePast(h *Host, method wire.Method[fsop.PastRequest, fsop.PastReply], read func(namespace.Snapshot, *fsop.PastRequest, *fsop.PastReply) error) {
 	handle(h, method, func(r *fsop.PastRequest) ident.Shard { return r.Ino.Shard() },
 		func(o *owner, ctx context.Context, req *fsop.PastRequest) (*fsop.PastReply, error) {
-			reply := &fsop.PastReply{}
+			reply, most := &fsop.PastReply{}, math.MaxInt
 			return reply, snapshotter{o}.view(ctx, req.Snapshot, func(s namespace.Snapshot) error {
 				inode, err := s.Inode(req.Ino)
 				if err == nil {
@@ -92,7 +93,11 @@ func handlePast(h *Host, method wire.Method[fsop.PastRequest, fsop.PastReply], r
 				if err := read(s, req, reply); err != nil {
 					return err
 				}
-				return addPastInodes(ctx, s, o.id, reply.Entries)
+				shortenPast(reply, most)
+				if err = addPastInodes(ctx, s, o.id, reply.Entries, func(reads int) { most = reads }); err != nil {
+					reply.Entries = nil // Their inodes would take memory throughout the wait.
+				}
+				return err
 			})
 		})
 }
@@ -107,8 +112,17 @@ func admitToPast(ctx context.Context, s namespace.Snapshot, attr *fsop.Attr) err
 	return wire.Admit(ctx, attr.Project)
 }
 
-func addPastInodes(ctx context.Context, s namespace.Snapshot, shard ident.Shard, entries []fsop.DirEntry) error {
-	return tier.Together(len(entries), func(i int) (err error) {
+// shortenPast ends a page after so many entries, and those that share the last one's cookie.
+func shortenPast(page *fsop.PastReply, most int) {
+	for ; most < len(page.Entries); most++ {
+		if last := fsop.CookieOf(page.Entries[most-1].Name); last != fsop.CookieOf(page.Entries[most].Name) {
+			page.Entries, page.Next = page.Entries[:most], last
+		}
+	}
+}
+
+func addPastInodes(ctx context.Context, s namespace.Snapshot, shard ident.Shard, entries []fsop.DirEntry, shortened func(int)) error {
+	return tier.Page(len(entries), func(i int) (err error) {
 		if e := &entries[i]; e.Ino.Shard() == shard {
 			if e.Inode, err = s.Inode(e.Ino); errors.Is(err, syscall.ESTALE) { // A salvage can leave a name without its inode.
 				return nil
@@ -117,7 +131,7 @@ func addPastInodes(ctx context.Context, s namespace.Snapshot, shard ident.Shard,
 			}
 		}
 		return err
-	})
+	}, shortened)
 }
 
 func pastChunks(o *owner, ctx context.Context, req *fsop.ChunksRequest) (*fsop.ChunksReply, error) { //nolint:revive // handle passes the owner first

@@ -174,6 +174,9 @@ var dirPage = limit.Declare("entries in a page of a listing", fsop.MaxDirPage, 1
 func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.ListReply, _ error) {
 	o.host.folders.note(req.Dir)
 	most := dirPage.Cap(cmp.Or(int(req.Limit), fsop.MaxDirPage))
+	if req.Holder == 0 && req.Inodes { // Only the walks of commands ask so.
+		ctx = tier.AsScan(ctx)
+	}
 	var arrival commit.Arrival
 	err := o.commits.Glance(ctx, func(v commit.View) (err error) {
 		if !req.Inodes && !req.Settled {
@@ -183,27 +186,24 @@ func (o *owner) list(ctx context.Context, req *fsop.ListRequest) (reply *fsop.Li
 			return err
 		}
 		keys := appendInodeKeys([]fsop.Key{fsop.ListingKey(req.Dir)}, &reply.Dir)
-		var missing *tier.Cold // The inodes are loaded together, or the first would be evicted before the last had come.
 		now := o.host.Clock.Wall()
-		withInodes := req.Inodes || req.Settled && len(reply.Entries) <= mostSettledInodes && !reply.More && reply.Dir.IsSettled(now)
-		if withInodes {
+		if req.Inodes || req.Settled && len(reply.Entries) <= mostSettledInodes && !reply.More && reply.Dir.IsSettled(now) {
 			reply.Entries = slices.Clone(reply.Entries)
-		}
-		for i := 0; withInodes && i < len(reply.Entries); i++ {
-			entry := &reply.Entries[i]
-			entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, req.Holder, true)
-			if cold, isCold := errors.AsType[*tier.Cold](err); isCold {
-				missing = missing.Join(cold)
-			} else if err != nil {
+			// The inodes are loaded together, or the first would be evicted before the last had come.
+			err := tier.Page(len(reply.Entries), func(i int) (err error) {
+				entry := &reply.Entries[i]
+				entry.Inode, err = o.localInode(v, &reply.Dir, entry.Entry, req.Holder, true)
+				if err == nil && entry.Inode != nil && (req.Inodes || entry.Inode.IsSettled(now)) {
+					keys = appendInodeKeys(keys, &entry.Inode.Attr)
+				} else {
+					entry.Inode = nil
+				}
 				return err
-			} else if entry.Inode != nil && (req.Inodes || entry.Inode.IsSettled(now)) {
-				keys = appendInodeKeys(keys, &entry.Inode.Attr)
-			} else {
-				entry.Inode = nil
+			}, func(reads int) { most = reads })
+			if err != nil {
+				reply = nil // The inodes that it has would take memory throughout the wait.
+				return err
 			}
-		}
-		if missing != nil {
-			return missing
 		}
 		reply.Grant = o.grant(v, req.Holder, keys...)
 		reply.Grant.Stored = stored(o, v.SalvagedAt)

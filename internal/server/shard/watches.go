@@ -224,6 +224,9 @@ func (o notifier) watch(ctx context.Context, req *fsop.WatchRequest) (*fsop.Watc
 	if err != nil {
 		return nil, err
 	}
+	if len(req.Follow) > 0 {
+		ctx = tier.AsScan(ctx)
+	}
 	reply := &fsop.WatchReply{Token: token, More: len(notes)-len(req.Follow) == fsop.MaxWatchPage}
 	for _, p := range req.Confirm {
 		notes = append(notes, note{p.Dir, p.Name})

@@ -5,26 +5,47 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/limit"
 )
 
-const cachedOverhead = 256
+const (
+	cachedOverhead = 256
+
+	// Blocks on trial leave first while they have more than one part in trialShare of the cache.
+	trialShare = 4
+	// A block passes its trial if it is read again, provedAfter or more after its first read. Those of one call come together.
+	provedAfter = 250 * time.Millisecond
+	// A proven block that has not been read for staleAfter has no claim before one on trial.
+	staleAfter = 10 * time.Minute
+)
+
+// standing is what a data block has shown of its worth. One above zero is on trial, and is the time of its first read.
+type standing = int64
+
+const (
+	proven  standing = 0
+	onTrial standing = -1 // and unread
+	// scanned is for a block that a scan has loaded. That may come back to it at any time, so no read proves it.
+	scanned standing = -2
+)
 
 // heldSlackBytes is how far held blocks may take the cache past its capacity before further readers wait.
 var heldSlackBytes = limit.Declare[int64]("bytes of held blocks past the capacity", 64<<20, 16<<10)
 
 // blockCache keeps the blocks of all of a node's stores in memory. Looking one up takes no lock. Blocks leave in the
 // order they came, but one that has been read goes round again. Parts of indexes have first claim on half of it, since
-// each serves many times the keys that a data block does.
+// each serves many times the keys that a data block does. A data block that a reader has loaded begins on trial, so a scan
+// pushes out little but its own blocks.
 type blockCache struct {
 	capacity int64
 	blocks   sync.Map // BlockID to *cached; changed under mu
 
-	mu            sync.Mutex // guards what follows, every hold, and each block's holds, idle and place
-	used          int64
-	data, indexes blockQueue
-	roomy         chan struct{} // if anyone waits for room; closed once there is some
+	mu                   sync.Mutex // guards what follows, every hold, and each block's holds, idle, queue, queued and place
+	used                 int64
+	trial, data, indexes blockQueue
+	roomy                chan struct{} // if anyone waits for room; closed once there is some
 }
 
 // blockQueue has blocks that nobody holds, next to leave first.
@@ -35,12 +56,14 @@ type blockQueue struct {
 
 type cached struct {
 	block
-	id    BlockID
-	read  atomic.Bool
-	holds int
-	idle  int // sweeps in a row at which no open store had its run
-	queue *blockQueue
-	place *list.Element // nil while held
+	id       BlockID
+	read     atomic.Bool
+	standing atomic.Int64
+	holds    int
+	idle     int // sweeps in a row at which no open store had its run
+	queue    *blockQueue
+	queued   time.Time
+	place    *list.Element // nil while held
 }
 
 // hold keeps blocks in the cache, from when they are added to it until its release.
@@ -65,11 +88,16 @@ func (c *blockCache) get(id BlockID) (block, error) {
 	if !b.read.Load() {
 		b.read.Store(true)
 	}
+	if first := b.standing.Load(); first == onTrial {
+		b.standing.CompareAndSwap(onTrial, time.Now().UnixNano())
+	} else if first > 0 && time.Since(time.Unix(0, first)) >= provedAfter {
+		b.standing.Store(proven)
+	}
 	return b.block, nil
 }
 
 // add puts one of a run's blocks in the cache unless it is there, and in h unless that is nil.
-func (c *blockCache) add(r *run, id BlockID, content block, h *hold) {
+func (c *blockCache) add(r *run, id BlockID, content block, begins standing, h *hold) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := c.find(id)
@@ -77,6 +105,9 @@ func (c *blockCache) add(r *run, id BlockID, content block, h *hold) {
 		b = &cached{block: content, id: id, queue: &c.data}
 		if id.Offset >= r.IndexOffset {
 			b.queue = &c.indexes
+		} else if begins != proven {
+			b.queue = &c.trial
+			b.standing.Store(begins)
 		}
 		b.enqueue()
 		c.blocks.Store(id, b)
@@ -93,7 +124,9 @@ func (c *blockCache) add(r *run, id BlockID, content block, h *hold) {
 
 func (b *cached) cost() int64 { return int64(len(b.stored)) + cachedOverhead }
 
-func (b *cached) enqueue() { b.place, b.queue.bytes = b.queue.PushBack(b), b.queue.bytes+b.cost() }
+func (b *cached) enqueue() {
+	b.place, b.queued, b.queue.bytes = b.queue.PushBack(b), time.Now(), b.queue.bytes+b.cost()
+}
 
 func (b *cached) dequeue() {
 	b.queue.Remove(b.place)
@@ -166,7 +199,7 @@ func (c *blockCache) forget(r *run) {
 func (c *blockCache) sweep(inUse map[uint64]bool, sweeps int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, queue := range []*blockQueue{&c.data, &c.indexes} {
+	for _, queue := range []*blockQueue{&c.trial, &c.data, &c.indexes} {
 		for next := queue.Front(); next != nil; {
 			b := next.Value.(*cached)
 			if next = next.Next(); inUse[b.id.Run] {
@@ -180,17 +213,34 @@ func (c *blockCache) sweep(inUse map[uint64]bool, sweeps int) {
 
 // shrink needs mu.
 func (c *blockCache) shrink() {
-	for chances := c.data.Len() + c.indexes.Len(); c.used > c.capacity && c.data.Len()+c.indexes.Len() > 0; chances-- {
-		queue := &c.data
-		if c.indexes.bytes > c.capacity/2 || queue.Len() == 0 {
-			queue = &c.indexes
+	for chances := 2*c.trial.Len() + c.data.Len() + c.indexes.Len(); c.used > c.capacity; chances-- {
+		next := c.nextToShrink().Front()
+		if next == nil {
+			return
 		}
-		if b := queue.Front().Value.(*cached); b.read.Swap(false) && chances > 0 {
-			queue.MoveToBack(b.place)
-		} else {
+		switch b := next.Value.(*cached); {
+		case b.queue == &c.trial && b.standing.Load() == proven:
+			b.dequeue()
+			b.queue = &c.data
+			b.enqueue()
+		case b.queue != &c.trial && b.read.Swap(false) && chances > 0:
+			b.queue.MoveToBack(next)
+			b.queued = time.Now()
+		default:
 			c.evict(b)
 		}
 	}
+}
+
+// nextToShrink returns an empty queue only if all are. It needs mu.
+func (c *blockCache) nextToShrink() *blockQueue {
+	switch {
+	case c.indexes.bytes > c.capacity/2 || c.trial.Len()+c.data.Len() == 0:
+		return &c.indexes
+	case c.data.Len() == 0 || c.trial.bytes > c.capacity/trialShare && time.Since(c.data.Front().Value.(*cached).queued) < staleAfter:
+		return &c.trial
+	}
+	return &c.data
 }
 
 // evict needs mu.

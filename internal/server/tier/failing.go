@@ -135,7 +135,7 @@ type Throttling struct {
 
 // Throttling returns the zero value unless a request has just been refused.
 func (t *Tier) Throttling() (worst Throttling) {
-	for _, l := range []lane{t.gateway.reads, t.gateway.chores, t.gateway.writes} {
+	for _, l := range []lane{t.gateway.reads, t.gateway.chores, t.gateway.scans, t.gateway.writes} {
 		now := l.pacer.throttling()
 		worst = Throttling{max(worst.Share, now.Share), worst.Paced || now.Paced}
 	}

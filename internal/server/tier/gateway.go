@@ -46,17 +46,17 @@ type gateway struct {
 	bucket    bucket.Bucket
 	impatient bool
 	// The lanes are apart, so that no reader queues behind a throttled flush, or behind what that has to read.
-	reads, chores, writes, deletions lane
-	random                           *rand.Rand
-	log                              *slog.Logger
-	complain                         rate.Sometimes
-	failures                         failures
-	stalls                           stalls
-	othersMayRead                    atomic.Pointer[func(ctx context.Context, key string) bool]
-	largeGetHedges, largePutHedges   *semaphore.Weighted
-	uplink                           uplink
-	getLatency                       atomic.Int64 // a moving mean
-	putSlowness                      atomic.Int64 // how many times longer than a prompt one recent PUTs took
+	reads, chores, scans, writes, deletions lane
+	random                                  *rand.Rand
+	log                                     *slog.Logger
+	complain                                rate.Sometimes
+	failures                                failures
+	stalls                                  stalls
+	othersMayRead                           atomic.Pointer[func(ctx context.Context, key string) bool]
+	largeGetHedges, largePutHedges          *semaphore.Weighted
+	uplink                                  uplink
+	getLatency                              atomic.Int64 // a moving mean
+	putSlowness                             atomic.Int64 // how many times longer than a prompt one recent PUTs took
 
 	gets, puts, deletes, lists, getBytes, putBytes, throttled, failed, hedges, corruptBodies atomic.Uint64
 }
@@ -75,6 +75,7 @@ func newGateway(b bucket.Bucket, random *rand.Rand, log *slog.Logger) *gateway {
 		bucket: b, random: random, log: log, largeGetHedges: semaphore.NewWeighted(mostLargeHedges), largePutHedges: semaphore.NewWeighted(mostLargeHedges),
 		reads:    lane{newPacer(leastReadRate), semaphore.NewWeighted(bytesInFlight), nil, nil},
 		chores:   lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight), nil, nil},
+		scans:    lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight), nil, nil},
 		writes:   lane{newPacer(leastRate), semaphore.NewWeighted(bytesInFlight), semaphore.NewWeighted(1), nil},
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
@@ -83,20 +84,8 @@ func newGateway(b bucket.Bucket, random *rand.Rand, log *slog.Logger) *gateway {
 	return g
 }
 
-type backgroundKey struct{}
-
-// WithBackgroundPriority returns a context for work that no client waits for. Its reads of the bucket keep out of clients' way.
-func WithBackgroundPriority(ctx context.Context) context.Context {
-	return context.WithValue(ctx, backgroundKey{}, true)
-}
-
-func isBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
-
 func (g *gateway) readLane(ctx context.Context) lane {
-	if isBackground(ctx) {
-		return g.chores
-	}
-	return g.reads
+	return [priorities]lane{awaited: g.reads, chore: g.chores, scanning: g.scans}[priorityOf(ctx)]
 }
 
 func (g *gateway) put(ctx context.Context, key string, data []byte) error {

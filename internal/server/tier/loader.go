@@ -3,7 +3,6 @@ package tier
 import (
 	"bytes"
 	"context"
-	"sync"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -14,10 +13,16 @@ import (
 // a peer, the bucket.
 type loader struct {
 	*Tier
-	shard ident.Shard
-	keep  bool  // put the blocks in memory
-	hold  *hold // and in this, if not nil
-	whole int   // a run up to this size is fetched in one piece
+	shard  ident.Shard
+	keep   bool     // put the blocks in memory
+	begins standing // of those that are new there
+	hold   *hold    // of the reader that waits, or nil
+	pins   bool     // put the blocks in the hold too
+	room   *room    // of a wide load, or nil
+	whole  int      // a run up to this size is fetched in one piece
+
+	// note, if not nil, is told of each block that is asked for, and no data block is loaded.
+	note func(id BlockID, bytes int)
 
 	// peer, if not nil, returns what another node has for a range of a run, or nil.
 	peer func(ctx context.Context, r *run, part bucket.Range) []byte
@@ -33,9 +38,20 @@ func (l loader) index(ctx context.Context, r *run) (index, error) {
 	return index{fences}, err
 }
 
-func (l loader) part(ctx context.Context, r *run, part indexPart) (block, error) {
-	if b := l.nearby(r, r.partID(part)); b.stored != nil {
+// loosely returns a loader for blocks that the reader does not need.
+func (l loader) loosely() loader {
+	l.pins = false
+	return l
+}
+
+func (l loader) part(ctx context.Context, r *run, part indexPart) (b block, _ error) {
+	if l.note != nil {
+		defer func() { l.note(r.partID(part), len(b.stored)) }()
+	}
+	if b = l.nearby(r, r.partID(part)); b.stored != nil {
 		return b, nil
+	} else if l.room == l.rooms.nearby {
+		return b, errNotNearby
 	}
 	lent := make([]block, 1)
 	if l.borrow(ctx, r, lent, func(int) BlockID { return r.partID(part) }); lent[0].stored != nil {
@@ -78,7 +94,7 @@ func (l loader) parts(ctx context.Context, r *run, first, end indexPart) (parts 
 		}
 		if start == 0 {
 			// A damaged data block must not cost the run's other keys. Whoever needs it will fetch it again.
-			_ = l.takeBlocks(r, x, 0, make([]block, x.blocks()), body)
+			_ = l.loosely().takeBlocks(r, x, 0, make([]block, x.blocks()), body)
 		}
 		parts = l.takeIndex(r, x)[first:end]
 		return nil
@@ -88,12 +104,24 @@ func (l loader) parts(ctx context.Context, r *run, first, end indexPart) (parts 
 
 // blocks returns a run's data blocks from first up to end.
 func (l loader) blocks(ctx context.Context, r *run, x index, first, end int) ([]block, error) {
+	if l.note != nil {
+		for i := first; i < end; i++ {
+			l.note(r.blockID(x.offset(i)), int(x.offset(i+1)-x.offset(i)))
+		}
+		return nil, nil
+	}
+	// Whoever has the lock may be waiting for the bucket to give later blocks, so what is nearby needs none.
+	blocks := make([]block, end-first)
+	if from, to := l.fillNearby(r, x, first, blocks); from == to {
+		return blocks, nil
+	} else if l.room == l.rooms.nearby {
+		return nil, errNotNearby
+	}
 	unlock, err := l.loading.lock(ctx, r.blockID(x.offset(first)))
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	blocks := make([]block, end-first)
 	from, to := l.fillNearby(r, x, first, blocks)
 	if from < to {
 		l.borrow(ctx, r, blocks, func(i int) BlockID { return r.blockID(x.offset(first + i)) })
@@ -146,10 +174,18 @@ func (l loader) nearby(r *run, id BlockID) (b block) {
 	} else if stored := l.local.Block(id); stored != nil {
 		b, _ = parseBlock(id, stored)
 	}
-	if b.stored != nil && l.keep {
-		l.memory.add(r, id, b, l.hold)
+	if b.stored != nil {
+		l.remember(r, id, b)
 	}
 	return b
+}
+
+func (l loader) remember(r *run, id BlockID, b block) {
+	if l.pins {
+		l.memory.add(r, id, b, l.begins, l.hold)
+	} else if l.keep {
+		l.memory.add(r, id, b, l.begins, nil)
+	}
 }
 
 func (l loader) fetch(ctx context.Context, r *run, start, end uint32, accept func(body []byte) error) error {
@@ -172,6 +208,12 @@ func (l loader) get(ctx context.Context, r *run, part bucket.Range, accept func(
 	}
 	if l.hold != nil {
 		l.hold.fetched.Store(true)
+	}
+	if l.room != nil {
+		if l.room.gets.Acquire(ctx, 1) != nil {
+			return context.Cause(ctx)
+		}
+		defer l.room.gets.Release(1)
 	}
 	return l.gateway.get(ctx, Key(l.shard, r.Object), part, accept)
 }
@@ -208,45 +250,5 @@ func (l loader) takeIndex(r *run, x index) []block {
 // take caches a block that is new to this node.
 func (l loader) take(r *run, id BlockID, b block) {
 	l.local.PutBlock(id, b.stored)
-	if l.keep {
-		l.memory.add(r, id, b, l.hold)
-	}
-}
-
-// loadLocks makes those who want the same block take turns, so that only the first asks the bucket.
-type loadLocks struct {
-	mu   sync.Mutex
-	held map[loadID]chan struct{} // each is closed on unlocking
-}
-
-// loadID keeps a client from waiting for a chore that wants the same block.
-type loadID struct {
-	block BlockID
-	chore bool
-}
-
-func (l *loadLocks) lock(ctx context.Context, block BlockID) (unlock func(), err error) {
-	id := loadID{block, isBackground(ctx)}
-	for {
-		l.mu.Lock()
-		released, taken := l.held[id]
-		if !taken {
-			released = make(chan struct{})
-			l.held[id] = released
-		}
-		l.mu.Unlock()
-		if !taken {
-			return func() {
-				l.mu.Lock()
-				defer l.mu.Unlock()
-				delete(l.held, id)
-				close(released)
-			}, nil
-		}
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-	}
+	l.remember(r, id, b)
 }

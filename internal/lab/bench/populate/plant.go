@@ -32,7 +32,8 @@ const (
 // Name returns the name of a directory's nth file.
 func Name(n int) string { return fmt.Sprintf("file%d", n) }
 
-// Files gives each directory so many files. Nobody may start a node meanwhile.
+// Files gives each directory so many files. It makes them in the order of their numbers, as a job does, so a page of a listing
+// has inodes from all over the directory. Nobody may start a node meanwhile.
 func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error {
 	random := ident.NewRandom()
 	store := config.NewStore(b, random)
@@ -59,7 +60,7 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 			defer p.store.Close()
 			p.stoppedIn = p.store.Runs()
 			for _, dir := range dirs {
-				for _, n := range inStoredOrder(counts[dir]) {
+				for n := range counts[dir] {
 					if err := p.create(groupCtx, dir, Name(n)); err != nil {
 						return fmt.Errorf("planting %s in directory %d: %w", Name(n), dir, err)
 					}
@@ -73,17 +74,6 @@ func Files(ctx context.Context, b bucket.Bucket, counts map[ident.Ino]int) error
 	}
 	_, err = store.Commit(ctx, stopped, draft)
 	return err
-}
-
-// inStoredOrder returns the numbers of a directory's files in the order of their entries. Each checkpoint then appends to the
-// runs, where any other order would have it rewrite them all.
-func inStoredOrder(count int) []int {
-	numbers, cookies := make([]int, count), make([]fsop.Cookie, count)
-	for n := range numbers {
-		numbers[n], cookies[n] = n, fsop.CookieOf(Name(n))
-	}
-	slices.SortFunc(numbers, func(a, b int) int { return cmp.Compare(cookies[a], cookies[b]) })
-	return numbers
 }
 
 type planter struct {
