@@ -73,7 +73,7 @@ func TestAWalkOfAColdFolderLeavesAThrottledBucketToJobs(t *testing.T) {
 			})
 		}
 		time.Sleep(20 * time.Second)
-		w.within(10*time.Second, "ten stats", func() {
+		w.within(2500*time.Millisecond, "ten stats", func() {
 			for _, e := range links[len(links)-10:] {
 				_, _, err := c.Stat(w.ctx, e.Ino)
 				w.must(err)
