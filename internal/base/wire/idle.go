@@ -15,7 +15,7 @@ var idleAfter = limit.Declare("time for which idle connections stay", 2*time.Min
 var errIdle = Errorf(Unreachable, "the connection was idle")
 
 // CloseIdle has the client close its connections to each node that it has stopped calling, unless keep is true of that.
-// All the lanes to a node stay while any is in use.
+// The lanes to a node stay while any is in use, but for those of streams, which each stay only while they are.
 func (c *Client) CloseIdle(keep func(addr string) bool) {
 	c.goroutines.Go(func() {
 		var lastCalls map[*clientConn]callID
@@ -30,7 +30,7 @@ func (c *Client) closeIdle(before map[*clientConn]callID, keep func(addr string)
 	c.mu.RLock()
 	conns := maps.Clone(c.conns)
 	c.mu.RUnlock()
-	now, used := map[*clientConn]callID{}, map[string]bool{}
+	now, used, busy := map[*clientConn]callID{}, map[string]bool{}, map[*clientConn]bool{}
 	for _, conn := range conns {
 		conn.mu.Lock()
 		last, quiet := conn.lastCall, conn.established.Load() && len(conn.calls) == 0
@@ -39,11 +39,11 @@ func (c *Client) closeIdle(before map[*clientConn]callID, keep func(addr string)
 			now[conn] = last
 		}
 		if earlier, wasQuiet := before[conn]; !quiet || !wasQuiet || earlier != last {
-			used[conn.addr] = true
+			used[conn.addr], busy[conn] = true, true
 		}
 	}
 	for to, conn := range conns {
-		if !used[to.addr] && !keep(to.addr) {
+		if to.lane >= Stream && !busy[conn] || !used[to.addr] && !keep(to.addr) {
 			c.retire(to, conn, now[conn])
 		}
 	}

@@ -29,6 +29,18 @@ func TestOnlyTheConnectionsToAnUnusedNodeAreClosed(t *testing.T) {
 	})
 }
 
+func TestAStreamsConnectionsCloseOnceTheyAreIdle(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		f.client.OnFailure(func(addr string) { t.Errorf("%s is said to have failed", addr) })
+		f.client.CloseIdle(func(string) bool { return true })
+		f.client.Connect(f.Context(), f.node.Addr, wire.Control, wire.Bulk, wire.Stream, wire.Stream+1, wire.Stream+2)
+		go hang.In(wire.Stream).Call(f.Context(), f.client, f.node.Addr, nil) //nolint:errcheck // It ends with the test.
+		if time.Sleep(wire.IdleAfter() * 5 / 2); f.Net.Connections("n") != 3 {
+			t.Errorf("the node has %d connections", f.Net.Connections("n"))
+		}
+	})
+}
+
 func TestACallThatMeetsTheClosingOfItsConnectionGoesOverANewOne(t *testing.T) {
 	simulate(t, func(f *fixture) {
 		f.mustEcho()
