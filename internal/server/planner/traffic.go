@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -47,10 +48,14 @@ func (c *comparison) explainedByTraffic(n *node, part int) time.Duration {
 }
 
 // saturated reports whether the commits of most nodes in service are late. No one slow node does that, since a commit needs
-// only two replicas of three.
+// only two replicas of three. With a zone out of service it needs both that are left, so late commits then prove nothing.
 func (p *plan) saturated() bool {
 	inService := p.nodesThat(func(n *node) bool { return n.alive() && n.InService() })
-	return 2*len(those(inService, func(n *node) bool { return n.report.Shrink.Congested })) > len(inService)
+	zones := map[ident.Zone]bool{}
+	for _, n := range inService {
+		zones[n.Zone] = true
+	}
+	return len(zones) > 2 && 2*len(those(inService, func(n *node) bool { return n.report.Shrink.Congested })) > len(inService)
 }
 
 // doesItsShare reports whether a node in service carries about as much as the typical one, and that is more than a little.

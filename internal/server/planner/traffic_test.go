@@ -71,6 +71,22 @@ func TestASaturatedClusterKeepsANodeThatDoesItsShare(t *testing.T) {
 	}
 }
 
+// With a zone down, the one slow journal makes everybody's commits late.
+func TestASlowJournalIsRelievedWhileAZoneIsDown(t *testing.T) {
+	m := newProbedModel(t, 6)
+	m.run(probe.Window)
+	m.silence(m.node(2).Boot)
+	m.silence(m.node(5).Boot)
+	m.run(15 * time.Second)
+	m.slow, m.amend = map[ident.NodeName]probe.Sample{"n3": {Sync: 120}}, func(report *planner.Report) {
+		m.addProbes(report)
+		report.Traffic, report.Shrink.Congested = planner.Traffic{Journal: 4 << 20, Link: 4 << 20}, true
+	}
+	if m.run(30 * time.Second); !slices.Contains(m.faulty(), "n3") {
+		t.Errorf("%v are faulty", m.faulty())
+	}
+}
+
 // All nodes serve many reads, and no commit is late.
 func TestABusyNodeMustBeMuchSlowerToLoseItsPlace(t *testing.T) {
 	const much = 150 << 20
