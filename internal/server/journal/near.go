@@ -38,19 +38,32 @@ func (l *Log) ReplicaIn(zone ident.Zone, pos ident.Pos) string {
 
 // OwnPayload returns the verified payload of a record from this node's volume, which the caller must not change.
 func (s *Service) OwnPayload(segment config.SegmentID, pos ident.Pos) ([]byte, error) {
-	record, err := stall.Read(&s.reads, func() (volume.Record, error) { return s.volume.Read(volume.StreamID(segment), pos, volume.Whole) })
+	record, err := readInTurn(s, func() (volume.Record, error) { return s.volume.Read(volume.StreamID(segment), pos, volume.Whole) })
 	return record.Payload, err
 }
 
-// ownReadRoom holds the record of the largest write.
-const ownReadRoom = 2 << 20
+const (
+	// ownReadRoom holds the record of the largest write.
+	ownReadRoom = 2 << 20
+	// ownReadsAtOnce keep a disk busy. Each may take ownReadRoom, and the others take none while they wait.
+	ownReadsAtOnce = 32
+)
+
+// readInTurn counts the wait for a turn against the disk's deadline.
+func readInTurn[T any](s *Service, read func() (T, error)) (T, error) {
+	return stall.Read(&s.reads, func() (T, error) {
+		s.ownReadTurn <- struct{}{}
+		defer func() { <-s.ownReadTurn }()
+		return read()
+	})
+}
 
 // OwnReader is OwnPayload, whose result lasts only until its next call.
 type OwnReader func(config.SegmentID, ident.Pos) ([]byte, error)
 
 // ReadOwn runs several reads of this node's volume under one deadline, and in one pooled buffer. If it fails, use may still be running.
 func (s *Service) ReadOwn(use func(OwnReader) error) error {
-	_, err := stall.Read(&s.reads, func() (struct{}, error) {
+	_, err := readInTurn(s, func() (struct{}, error) {
 		room, lent := wire.Lend(ownReadRoom)
 		defer lent.Return()
 		return struct{}{}, use(func(segment config.SegmentID, pos ident.Pos) ([]byte, error) {

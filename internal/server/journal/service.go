@@ -60,19 +60,19 @@ type Service struct {
 	life    sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	view                                           atomic.Pointer[view]
-	newest                                         [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
-	serial                                         atomic.Uint64                        // of the last batch sent
-	keptBytes                                      atomic.Int64                         // of the records that all logs have in memory
-	writers                                        atomic.Int64                         // as in room
-	due                                            atomic.Int64                         // the clock.Instant of SetDue
-	commitTime                                     commitTime
-	beatTime                                       beatTime
-	congestedUntil                                 atomic.Int64 // a clock.Instant
-	admission                                      admission
-	readAhead                                      readAhead
-	reads                                          stall.Guard   // of the volume, by those who can ask another replica
-	catchUpTurn, repairTurn, payloadTurn, pickTurn chan struct{} // semaphores
+	view                                                        atomic.Pointer[view]
+	newest                                                      [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
+	serial                                                      atomic.Uint64                        // of the last batch sent
+	keptBytes                                                   atomic.Int64                         // of the records that all logs have in memory
+	writers                                                     atomic.Int64                         // as in room
+	due                                                         atomic.Int64                         // the clock.Instant of SetDue
+	commitTime                                                  commitTime
+	beatTime                                                    beatTime
+	congestedUntil                                              atomic.Int64 // a clock.Instant
+	admission                                                   admission
+	readAhead                                                   readAhead
+	reads                                                       stall.Guard   // of the volume, by those who can ask another replica
+	catchUpTurn, repairTurn, payloadTurn, pickTurn, ownReadTurn chan struct{} // semaphores
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders
 	replicas map[config.SegmentID]*replica
@@ -108,6 +108,7 @@ func New(o Options) (*Service, error) {
 		options: o, volume: o.Volume, clock: o.Clock, booted: o.Clock.Now(),
 		catchUpTurn: make(chan struct{}, maxCatchUps), repairTurn: make(chan struct{}, maxRepairs),
 		payloadTurn: make(chan struct{}, congestedFetches),
+		ownReadTurn: make(chan struct{}, ownReadsAtOnce),
 		pickTurn:    make(chan struct{}, picksForFlushes),
 		senders:     map[ident.Boot]*sender{},
 		peers:       map[ident.Volume]*peer{},
