@@ -35,7 +35,7 @@ Three nodes of the least memory, 528 MiB, shared five cores, with a bucket of 50
 ## The planter hid this
 `shoal bench tiering plant` made files in the order of their hashes, which is quick to write, so a page needed a few blocks. It now makes them in the order of their numbers.
 The figures for one huge folder in [du and find](du-and-find.md), and those for large shards in earlier releases, were taken on the old trees.
-PLANTED
+
 ## What is left
 - A scan through a mount counts as a job. Its pages are short and its blocks on trial, but it shares the jobs' lane.
 - A compaction looks up a pack's chunks one at a time. It holds little, but is slow on cold, scattered rows.
