@@ -73,8 +73,8 @@ func TestAWalkOfAColdFolderLeavesAThrottledBucketToJobs(t *testing.T) {
 			})
 		}
 		time.Sleep(20 * time.Second)
-		w.within(2500*time.Millisecond, "ten stats", func() {
-			for _, e := range links[len(links)-10:] {
+		w.within(10*time.Second, "forty stats", func() {
+			for _, e := range links[len(links)-40:] {
 				_, _, err := c.Stat(w.ctx, e.Ino)
 				w.must(err)
 			}
