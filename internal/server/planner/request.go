@@ -133,6 +133,9 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 		}
 		return err == nil && r.ForGood && bar(draft, r.Drain, r.Park) || changed, err
 	case r.Restart != "":
+		if err := checkTurn(draft, r.Restart); err != nil {
+			return false, err
+		}
 		return drain(draft, []ident.NodeName{r.Restart}, true)
 	case len(r.Evict)+len(r.Admit) > 0:
 		return evict(draft, r.Evict, r.Admit)

@@ -20,6 +20,19 @@ func TestARestartWaitsUntilTwoOtherZonesServe(t *testing.T) {
 	}
 }
 
+func TestNodesWithASegmentInCommonRestartInTurn(t *testing.T) {
+	m := settledModel(t, 6, 64)
+	if err := m.request(planner.Request{Restart: "n0"}); err != nil {
+		t.Fatal(err)
+	}
+	if m.request(planner.Request{Restart: "n1"}) == nil {
+		t.Error("two zones restart at once")
+	}
+	if err := m.request(planner.Request{Restart: "n3"}); err != nil {
+		t.Errorf("a node of the same zone must wait: %v", err)
+	}
+}
+
 // It has exited by then, and counts as alive for another second.
 func TestANodeThatHasHandedOffForARestartIsGivenNothing(t *testing.T) {
 	m := settledModel(t, 3, 6)
