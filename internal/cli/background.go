@@ -40,7 +40,7 @@ func (r *reach) asClient(ctx context.Context, cmd *cobra.Command, zone ident.Zon
 		ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(ends, 0), errors.New("the credential has expired, so ask for a new one"))
 		defer cancel()
 	}
-	client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: r.addrs, Credential: credential, Zone: zone, Background: true})
+	client, err := dialClient(ctx, fsclient.Options{Addrs: r.addrs, Credential: credential, Zone: zone, Background: true})
 	if err != nil {
 		return err
 	}

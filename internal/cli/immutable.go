@@ -48,7 +48,7 @@ PATH is either inside a mount on this machine, or starts at the file system's ro
 			}
 			err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
 				show("reaching the cluster")
-				inner, err := fsclient.Dial(ctx, fsclient.Options{Addrs: target.addrs, Credential: credential})
+				inner, err := dialClient(ctx, fsclient.Options{Addrs: target.addrs, Credential: credential})
 				if err != nil {
 					return err
 				}

@@ -38,7 +38,7 @@ func locateAt(ctx context.Context, addrs func() ([]string, error), credential *c
 		if err != nil {
 			return nil, err
 		}
-		client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: seeds, Credential: credential})
+		client, err := dialClient(ctx, fsclient.Options{Addrs: seeds, Credential: credential})
 		if err != nil {
 			return nil, err
 		}

@@ -23,8 +23,10 @@ import (
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	err := execute(ctx)
-	if err == nil {
+	endedBy, err := sayingGoodbye(ctx, execute)
+	if endedBy != 0 {
+		return 128 + int(endedBy)
+	} else if err == nil {
 		return 0
 	}
 	if !errors.Is(err, errReported) {

@@ -67,7 +67,7 @@ func treeCommand(cmd *cobra.Command, did string, run func(context.Context, *tree
 		var job *trees.Job
 		err = withProgress(cmd.Context(), cmd, func(ctx context.Context, show func(string)) error {
 			show("reaching the cluster")
-			client, err := fsclient.Dial(ctx, fsclient.Options{Addrs: target.addrs, Credential: credential})
+			client, err := dialClient(ctx, fsclient.Options{Addrs: target.addrs, Credential: credential})
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -34,16 +35,32 @@ type presence struct {
 	polled clock.Instant
 	// asked is set once an owner may ask about the holder. Its session then outlasts its terms.
 	asked bool
+	// rough is set while heard comes from the bucket's list, which may put it up to an hour late.
+	rough bool
+	// steady is since when the holder has been heard without a break, and told is toldThrough as of the last break.
+	steady, told clock.Instant
+}
+
+// toldThrough returns an instant after which the holder has named all that it has open, or had nothing open at.
+func (p *presence) toldThrough() clock.Instant {
+	if p.heard.Sub(p.steady) >= toldAllAfter {
+		return max(p.told, p.heard.Add(-toldAllAfter))
+	}
+	return p.told
 }
 
 func (p *presence) hear(now clock.Instant) {
+	if !p.expected || p.guessed {
+		p.told, p.steady = now, now
+	}
 	if !p.expected || p.presumed {
-		p.polled = now
+		p.polled, p.steady = now, now
 	}
 	if p.behind || now.Sub(p.polled) >= silentAfter {
-		p.backAt = now
+		p.told = p.toldThrough()
+		p.backAt, p.steady = now, now
 	}
-	p.expected, p.presumed, p.guessed, p.heard, p.heardHere = true, false, false, now, now
+	p.expected, p.presumed, p.guessed, p.rough, p.heard, p.heardHere = true, false, false, false, now, now
 }
 
 func (p *presence) hearPoll(now clock.Instant, behind bool) {
@@ -63,11 +80,21 @@ func (p *presence) quiet(now clock.Instant) time.Duration {
 	return max(now.Sub(p.heard), time.Nanosecond)
 }
 
-// inherit takes in another node's quiet, unless this one knows better.
-func (p *presence) inherit(quiet time.Duration, now clock.Instant) {
-	if quiet > 0 && (!p.expected || p.guessed || quiet < now.Sub(p.heard)) {
-		p.expected, p.guessed, p.heard, p.polled = true, false, now.Add(-quiet), now.Add(-quiet)
+// inherit takes in another node's quiet, unless this one knows better, and reports whether it has. A rough quiet replaces
+// nothing, and an exact one any that is rough. Each resize would otherwise make a dead holder younger.
+func (p *presence) inherit(quiet time.Duration, rough bool, now clock.Instant) bool {
+	unknown := !p.expected || p.guessed || p.rough && !p.presumed && !rough
+	if quiet <= 0 || !unknown && (rough || quiet >= now.Sub(p.heard)) {
+		return false
 	}
+	heard := now.Add(-quiet)
+	if unknown {
+		if p.told, p.steady = heard.Add(-toldAllAfter), heard; rough {
+			p.told = longAgo
+		}
+	}
+	p.expected, p.guessed, p.rough, p.heard, p.polled = true, false, rough, heard, heard
+	return true
 }
 
 func (s *session) silent(now clock.Instant) bool { return !s.left && s.quiet(now) >= silentAfter }
@@ -103,7 +130,7 @@ func (g *Grantor) Silent(holder ident.Client) bool {
 	}
 	defer s.mu.Unlock()
 	if s.asked = true; !known {
-		s.inherit(silentAfter, now)
+		s.inherit(silentAfter, true, now)
 		s.guessed = true
 	}
 	return s.silent(now)
@@ -155,11 +182,28 @@ func (t *Table) NoteOpen(holder ident.Client, files []ident.Ino) {
 	}
 }
 
+// NoteUser records that a holder has learnt the shard's position without a lease, and so may send a change.
+func (t *Table) NoteUser(holder ident.Client) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.stopped {
+		return
+	}
+	if s := t.grantor.lockSession(holder, t.grantor.clock.Now()); s != nil {
+		defer s.mu.Unlock()
+		if t.tick++; s.term(t) == nil {
+			t.keepSlot(s, t.slotFor(s))
+		}
+	}
+}
+
 // NoteHolders records who holds a file's attributes, before a change revokes them.
 func (t *Table) NoteHolders(file ident.Ino) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.eachUser(fsop.AttrKey(file), func(at slot, _ *session) { t.mayHaveOpen(at, file) })
+	for at := range t.users(fsop.AttrKey(file)) {
+		t.mayHaveOpen(at, file)
+	}
 }
 
 // SilentUsers returns the silent holders that may have a file open. The same one may come twice.
@@ -168,28 +212,36 @@ func (t *Table) SilentUsers(file ident.Ino) (holders []ident.Client) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, key := range []fsop.Key{fsop.OpenKey(file), fsop.SizeKey(file), fsop.DataKey(file), fsop.AttrKey(file)} {
-		t.eachUser(key, func(_ slot, s *session) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			if s.silent(now) {
+		for _, s := range t.users(key) {
+			if s.mu.Lock(); s.silent(now) {
 				holders = append(holders, s.holder)
 			}
-		})
+			s.mu.Unlock()
+		}
 	}
 	return holders
 }
 
-// eachUser visits those who were given a key, whether or not their terms have ended since.
-func (t *Table) eachUser(key fsop.Key, visit func(slot, *session)) {
-	set := t.sets.peek(key)
-	for at := range set.all() {
-		if int(at) >= len(t.members) || t.members[at].since > set.granted {
-			continue
-		}
-		if s := t.members[at].holder(); s != nil {
-			visit(at, s)
+// users yields those who were given a key, whether or not their terms have ended since.
+func (t *Table) users(key fsop.Key) iter.Seq2[slot, *session] {
+	return func(yield func(slot, *session) bool) {
+		set := t.sets.peek(key)
+		for at := range set.all() {
+			if int(at) >= len(t.members) || t.members[at].since > set.granted {
+				continue
+			}
+			if s := t.members[at].holder(); s != nil && !yield(at, s) {
+				return
+			}
 		}
 	}
+}
+
+func (t *Table) hasUser(key fsop.Key) bool {
+	for range t.users(key) {
+		return true
+	}
+	return false
 }
 
 func (t *Table) mayHaveOpen(at slot, file ident.Ino) {
@@ -234,7 +286,7 @@ func (t *Table) sweepAbsent(now clock.Instant, longest time.Duration) {
 		if s := m.absent; s != nil {
 			s.mu.Lock()
 			if s.left || !s.expected || s.quiet(now) > longest {
-				t.free = append(t.free, t.giveUpSlot(s))
+				t.freeSlot(t.giveUpSlot(s))
 			}
 			s.mu.Unlock()
 		}

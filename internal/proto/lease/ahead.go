@@ -24,7 +24,9 @@ func (t *Table) RecallAhead(changer ident.Client, keys []fsop.Key) {
 	})
 	for _, key := range keys { // A client that gives up its lease may still have the file open.
 		if key.Kind == fsop.KindAttr {
-			t.eachUser(key, func(at slot, _ *session) { t.mayHaveOpen(at, key.Ino) })
+			for at := range t.users(key) {
+				t.mayHaveOpen(at, key.Ino)
+			}
 		}
 	}
 	t.withdraw(keys, &Maker{Client: changer, Surrendered: keys}, now)

@@ -23,6 +23,10 @@ type exported struct {
 	Missed []missedHolder
 	// Copy is the serial of a copy. In an export, it means that Keys has only the changes to that one.
 	Copy uint64
+	// These describe the shard's last takeover. TakenOverFor is its age, and zero from a node of 0.6.0.
+	TakenOverFor time.Duration
+	TakenOverAt  ident.Pos
+	AllTold      bool
 }
 
 type exportedTerm struct {
@@ -39,6 +43,7 @@ type missedHolder struct {
 	Quiet  time.Duration
 	Untold bool
 	By     ident.Pos
+	Rough  bool // It is as in presence.
 }
 
 type exportedKey struct {

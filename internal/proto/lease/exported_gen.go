@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0001 := range z.Terms {
 		o, err = z.Terms[za0001].MarshalMsg(o)
@@ -41,6 +41,13 @@ func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Copy)
+	o = msgp.AppendDuration(o, z.TakenOverFor)
+	o, err = z.TakenOverAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TakenOverAt")
+		return
+	}
+	o = msgp.AppendBool(o, z.AllTold)
 	return
 }
 
@@ -136,6 +143,30 @@ func (z *exported) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TakenOverFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TakenOverFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TakenOverAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TakenOverAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AllTold, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllTold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -162,7 +193,7 @@ func (z *exported) Msgsize() (s int) {
 	for za0003 := range z.Missed {
 		s += z.Missed[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize + z.TakenOverAt.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -376,8 +407,8 @@ func (z *exportedTerm) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *missedHolder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -390,6 +421,7 @@ func (z *missedHolder) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "By")
 		return
 	}
+	o = msgp.AppendBool(o, z.Rough)
 	return
 }
 
@@ -434,6 +466,14 @@ func (z *missedHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rough, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -448,7 +488,7 @@ func (z *missedHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *missedHolder) Msgsize() (s int) {
-	s = 1 + z.Holder.Msgsize() + msgp.DurationSize + msgp.BoolSize + z.By.Msgsize()
+	s = 1 + z.Holder.Msgsize() + msgp.DurationSize + msgp.BoolSize + z.By.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -65,7 +65,7 @@ type Stats struct {
 }
 
 // Grantor gives out the leases of all the shards that one node owns. A heartbeat locks only its holder's session, and a
-// grant, a recall or a handoff only its table and one session at a time. The order is Table.mu, Grantor.mu, session.mu.
+// grant, a recall or a handoff only its table and one session at a time. The order is Table.mu, censusTaker.mu, Grantor.mu, session.mu.
 type Grantor struct {
 	id        grantorID
 	clock     clock.Clock
@@ -88,6 +88,7 @@ type Grantor struct {
 	evicting   atomic.Int64  // keys whose eviction is not confirmed yet
 
 	informed atomic.Bool
+	census   censusTaker
 
 	revocations, evictions, lapses, carried atomic.Uint64
 	slow                                    suspensions

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -38,16 +39,15 @@ func (g *Grantor) OpenOn(ahead Copy, shard ident.Shard, ownerLease func() clock.
 		recalled: map[fsop.Key]*Recall{},
 		untold:   map[ident.Client]untold{},
 	}
+	t.takeover = takeover{at: t.opened.Add(-state.TakenOverFor), pos: state.TakenOverAt, allTold: state.AllTold}
+	if len(inherited) > 0 && state.TakenOverFor == 0 { // A node of 0.6.0 names each untold holder.
+		t.takeover.allTold = true
+	}
 	t.inheritMissed(state.Missed)
 	earlier, err := t.inherit(state.Terms)
 	if err != nil {
 		t.Close()
 		return nil, err
-	}
-	if len(inherited) == 0 { // once it has its seat, so that each holder shows either here or to Expect
-		t.mu.Lock()
-		g.eachAwaited(func(s *session, _ clock.Instant) { t.loseTrack(s) })
-		t.mu.Unlock()
 	}
 	if earlier != nil {
 		earlier.Close()
@@ -77,7 +77,7 @@ func (t *Table) inherit(terms []exportedTerm) (earlier *Table, _ error) {
 			}
 		}
 		if t.members[at].session == nil && t.members[at].absent == nil {
-			t.free = append(t.free, slot(at))
+			t.freeSlot(slot(at))
 		}
 	}
 	t.reweigh()
@@ -100,7 +100,7 @@ func (t *Table) carryOn(carried exportedTerm, at slot, now clock.Instant) error 
 	if s.contacts == (contactIDs{}) || now.Sub(s.renewed) > heartbeatBatchEvery && carried.For > 0 {
 		s.contacts = contactIDs{contactID(carried.First), contactID(carried.Second)}
 	}
-	switch s.inherit(carried.Quiet, now); {
+	switch s.inherit(carried.Quiet, false, now); {
 	case s.left:
 	case carried.Term == 0:
 		t.keepSlot(s, at)
@@ -133,6 +133,8 @@ type Successor struct {
 	Pollers []ident.Client
 	// Copy is the serial of the copy that it has, or zero.
 	Copy uint64
+	// KnowsTakeovers means that it need not be told each holder that a takeover has lost track of.
+	KnowsTakeovers bool
 }
 
 // Pollers returns, in order, the holders without contacts that have a poll waiting here. They go on polling while they have any lease.
@@ -214,5 +216,8 @@ func (t *Table) handOver(successor Successor) (state exported, sets holderSets, 
 	} else {
 		t.eachTerm(func(s *session, held *term) { carry(s, *held) })
 	}
-	return exported{Terms: terms, Missed: t.exportMissed()}, sets, true
+	return exported{
+		Terms: terms, Missed: t.exportMissed(successor),
+		TakenOverFor: max(to.at.Sub(t.takeover.at), time.Nanosecond), TakenOverAt: t.takeover.pos, AllTold: t.takeover.allTold,
+	}, sets, true
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ type Table struct {
 	free       []slot
 	absent     map[*session]slot // holders that have a slot but no term
 	untold     map[ident.Client]untold
+	takeover   takeover
+	littered   bool // A slot has been freed since the sets were last pruned.
 	sets       holderSets
 	copies     uint64 // It counts the calls of CopyAhead.
 	tick       tick
@@ -216,7 +219,9 @@ func (t *Table) evict(now clock.Instant) {
 	g.evictions.Add(uint64(len(keys)))
 	for _, key := range keys {
 		if key.LetsOpen() || key.Kind == fsop.KindOpen {
-			t.eachUser(key, func(_ slot, s *session) { t.loseTrack(s) })
+			for _, s := range t.users(key) {
+				t.loseTrack(s)
+			}
 		}
 	}
 	t.withdraw(keys, &Maker{}, now)
@@ -244,6 +249,34 @@ func (t *Table) sweep(now clock.Instant, longestSilence time.Duration) {
 	})
 	t.sweepAbsent(now, longestSilence)
 	t.advanceRecalls()
+	t.prune()
+}
+
+// prune drops the keys whose holders have all gone. It needs t.mu, and lets go of it between batches.
+func (t *Table) prune() {
+	if !t.littered {
+		return
+	}
+	t.littered = false
+	seen := 0
+	for key := range t.sets.keys() {
+		if t.stopped {
+			return
+		} else if !t.hasUser(key) {
+			t.sets.take(key)
+			t.reweigh()
+		}
+		if seen++; copiedAtOnce.Reached(seen) {
+			seen = 0
+			t.mu.Unlock()
+			runtime.Gosched()
+			t.mu.Lock()
+		}
+	}
+}
+
+func (t *Table) freeSlot(at slot) {
+	t.members[at], t.free, t.littered = member{}, append(t.free, at), true
 }
 
 // dismiss ends the term of a holder that has left.
@@ -293,8 +326,7 @@ func (t *Table) end(s *session) {
 	if s.expected && !s.left {
 		t.keepSlot(s, held.slot)
 	} else {
-		t.members[held.slot] = member{}
-		t.free = append(t.free, held.slot)
+		t.freeSlot(held.slot)
 	}
 	s.drop(held)
 	for i := len(s.notices) - 1; i >= 0; i-- {

@@ -20,6 +20,32 @@ func (t *Txn) sparedAfter(client ident.Client) (_ ident.Pos, marked bool, _ erro
 	return mark.Result.Pos, marked, err
 }
 
+// OldAnswers is what a shard could drop.
+type OldAnswers struct {
+	// Count leaves out those of silent clients.
+	Count int
+	// Silent are the silent clients that have answers of any age, or a mark. The same one may come twice.
+	Silent []ident.Client
+}
+
+// FindOldAnswers looks at a batch of the answers for those given at or before through. Its cursors are as in ForgetAnswers.
+func (t *Txn) FindOldAnswers(cursor string, through ident.Pos, silent map[ident.Client]bool) (old OldAnswers, next string, err error) {
+	seen := 0
+	err = each(t.Map, max(cursor, key(classAnswer)), key(classAnswer+1), func(key string, answer Answer) bool {
+		if seen++; batchSize.Exceeded(seen) {
+			next = key
+			return false
+		}
+		if client := ident.Client(number(key, 0)); silent[client] {
+			old.Silent = append(old.Silent, client)
+		} else if answer.Result.Pos <= through {
+			old.Count++
+		}
+		return true
+	})
+	return old, next, err
+}
+
 // SpareAnswers marks a batch of silent clients, and returns the others.
 func (t *Txn) SpareAnswers(silent []ident.Client) (rest []ident.Client, _ error) {
 	for i, client := range silent {

@@ -209,6 +209,9 @@ func (o *owner) inquire(ctx context.Context, req *fsop.Inquiry) (*fsop.InquiryRe
 	if !req.Ticket.Valid() {
 		return nil, errBadTicket
 	}
+	if from := wire.PeerOf(ctx); from.Addr != nil && from.Identity.Role != creds.Node { // Nobody awaits the runner of a job.
+		o.leases.NoteUser(req.Ticket.Client)
+	}
 	proposal := &commit.Proposal{Credit: &commit.Credit{From: req.Ticket.Client}}
 	if req.Withdraw {
 		if err := o.commits.AwaitRoom(ctx, proposal.Credit, recordOverhead, false); err != nil {

@@ -1,14 +1,13 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
@@ -23,6 +22,8 @@ const (
 	// Answers are dropped only after so long in which clients could fetch them. The owner may have been deaf
 	// for mostDeafness of that time.
 	mostDeafness = time.Minute
+	// fewMarks may be written for silent clients that may never have used the shard, however few answers that lets it drop.
+	fewMarks = 16
 )
 
 // expiryLoop drops what clients have stopped using: unlinked inodes and answers. That may wait for the bucket, so it is
@@ -76,7 +77,8 @@ func (o *owner) expiryLoop() {
 		}
 		if now.Sub(forgot) > keepAnswersFor && o.host.Grantor.Informed() {
 			forgot, deaf = now, 0
-			o.spawnUnlessRunning(&forgetting, "drop old answers", func() error { return o.forgetAnswers(now) })
+			through := o.history.olderThan(now, keepAnswersFor)
+			o.spawnUnlessRunning(&forgetting, "drop old answers", func() error { return o.forgetAnswers(through) })
 		}
 		o.mu.Unlock()
 	}
@@ -99,16 +101,37 @@ func (o *owner) afterLogEnds() {
 	}
 }
 
-// forgetAnswers drops the answers that are older than keepAnswersFor, except those of silent clients.
-func (o *owner) forgetAnswers(now clock.Instant) error {
-	silent := map[ident.Client]bool{}
-	for client, quiet := range o.host.Grantor.Awaited() {
-		if quiet > 0 {
-			silent[client] = true
+// toSpare returns the silent clients that need marks before answers are dropped, and whether dropping them is worth that.
+// After a takeover any may need one, and it costs less to keep the answers until those are as many.
+func toSpare(o *owner, through ident.Pos, senders lease.Senders) (clients []ident.Client, worthIt bool, _ error) {
+	clients, count := senders.Known, 0
+	for cursor, more := "", true; more; more = cursor != "" {
+		var old namespace.OldAnswers
+		from := cursor
+		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
+			old, cursor, err = t.FindOldAnswers(from, through, senders.Silent)
+			return err
+		})
+		if err != nil {
+			return nil, false, err
 		}
+		clients, count = append(clients, old.Silent...), count+old.Count
+	}
+	unknown, few := senders.Unknown(max(count, fewMarks))
+	clients = append(clients, unknown...)
+	slices.Sort(clients)
+	return slices.Compact(clients), few && count > 0, nil
+}
+
+// forgetAnswers drops the answers that are older than keepAnswersFor, except those of silent clients.
+func (o *owner) forgetAnswers(through ident.Pos) error {
+	senders := o.leases.Senders()
+	unmarked, worthIt, err := toSpare(o, through, senders)
+	if err != nil || !worthIt {
+		return err
 	}
 	var rest []ident.Client
-	for unmarked := slices.Sorted(maps.Keys(silent)); len(unmarked) > 0; unmarked = rest {
+	for ; len(unmarked) > 0; unmarked = rest {
 		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
 			rest, err = t.SpareAnswers(unmarked)
 			return err
@@ -119,7 +142,7 @@ func (o *owner) forgetAnswers(now clock.Instant) error {
 	}
 	for cursor, next := "", ""; ; cursor = next {
 		err := o.commits.Update(o.ctx, func(t *namespace.Txn) (err error) {
-			next, err = t.ForgetAnswers(cursor, o.history.olderThan(now, keepAnswersFor), silent)
+			next, err = t.ForgetAnswers(cursor, through, senders.Silent)
 			return err
 		})
 		if err != nil || next == "" {

@@ -7,6 +7,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
@@ -85,7 +86,9 @@ func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 	var store, leases []byte
 	err = o.commits.Quiesce(ctx, func(q commit.Quiescence) {
 		store, reply.OnlyChanges = o.commits.Export(uint64(req.Copy))
-		leases = o.leases.Export(lease.Successor{Addr: req.Addr, Pollers: req.Pollers, Copy: req.LeaseCopy})
+		leases = o.leases.Export(lease.Successor{
+			Addr: req.Addr, Pollers: req.Pollers, Copy: req.LeaseCopy, KnowsTakeovers: level.TakeoverTimes.Open(o.host.config.Load().Level),
+		})
 		reply.StoreBytes, reply.Ages = len(store), o.oldestAges()
 		reply.Open = o.liveness.open.export(q.PausedAt, o.host.Grantor.Missed)
 		reply.ServedFor, reply.AbandonedPause = q.PausedAt.Sub(asked), q.LongestAbandoned

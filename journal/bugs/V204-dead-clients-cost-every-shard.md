@@ -1,0 +1,25 @@
+# V204 and V209: each departed client cost every shard
+
+**Fixed.** Found by testers, models, on real processes.
+
+**How it showed.** 32,000 programs ended without `Close`, and a node of three was killed. The survivors grew to 839 MiB under `--max-memory 576MiB`, and used 75% of a core while idle.
+With 12,000 of them, an idle cluster with an empty tree wrote 633 MiB to its bucket eleven minutes after its start. `shoal find | head` was such a program. With a resize every 50 minutes, the dead were never forgotten.
+Apart from that, 14 million leases of clients that had closed went through handoffs (V209).
+
+| Cause | Fix |
+| --- | --- |
+| After a takeover, each table noted each awaited client, and went through them all every 10 s. | A node keeps one census of its clients (`lease/census.go`). A table keeps the time of its takeover, and names only the eight silent clients that were heard last. Whatever file another may have open, those may too. |
+| Each handoff carried all silent clients. | A successor is sent each once in 30 s. From level 7 on, the time of the takeover stands for those that it has lost track of. |
+| Each shard wrote [a mark](K6-eio-after-a-long-cut.md) for each silent client before it dropped old answers. | It marks only those that have had a lease, an answer or an inquiry there. A takeover leaves no trace of the first and the last. So the new owner marks all that fell silent by then only if they are no more than 16, or than the answers that it could drop. Otherwise it keeps the answers. |
+| The bucket's list rounds a silence down to the hour, and a node preferred the shorter of two. | An age from the list gives way to an exact one, and replaces none. |
+| A table dropped a key only when it changed, or to make room. | Once a minute, a table that has lost a holder drops the keys that have none left. |
+| Commands died of SIGPIPE and SIGHUP. | Once a command has a client, those cancel it. It says goodbye, and exits with 141 or 129. |
+
+After the fix the first case peaked at 349 MiB, against 301 before the crash, and used 11 to 14% of a core, as with clients that close.
+
+**Cost.** After a takeover among many dead clients, a shard keeps old answers for up to a day. It never keeps more of them than the marks would have been. A dead client still has a session on each node, and costs the shards that it has used.
+
+**What was not built.** A client that has never held anything is still awaited. It now costs a session and nothing more, and its contacts cannot tell what it has from other nodes.
+
+**Tests.** Those in `lease/departed_test.go`, `TestAShardMarksNoDeadClientThatHasNotUsedIt`, `TestAWriteOutlastsALongCutAndATakeoverAmongDeadClients` and `TestACommandSaysGoodbyeAtAHangupOrWithoutAReader`.
+The first version also noted the runners of jobs as users of a shard, which `TestANodeThatJoinsDuringAJobAwaitsNoRunner` caught.
