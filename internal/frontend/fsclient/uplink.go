@@ -50,9 +50,9 @@ func (c *Client) isCrawling() bool {
 	return at != 0 && c.clock.Now().Sub(at) < crawlsFor
 }
 
-// WritesMovedAt returns when a node was last seen to receive or to save this client's writes.
-func (c *Client) WritesMovedAt() clock.Instant {
-	u := &c.writeLeases.uplink
+// WritesMovedAt returns when a node was last seen to receive or to save any writes of the lease's client.
+func (l *WriteLease) WritesMovedAt() clock.Instant {
+	c, u := l.client, &l.client.writeLeases.uplink
 	return max(u.carriedAt(c), clock.Instant(u.wroteBack.Load()))
 }
 
