@@ -176,3 +176,9 @@ func merged[T any](ctx context.Context, f *flights, q question, cached func() (T
 	close(own.done)
 	return answer, err
 }
+
+func (f *flights) has(q question) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.running[q] != nil
+}

@@ -28,15 +28,14 @@ func (c *Client) listImmutable(ctx context.Context, dir ident.Ino) bool {
 	if access, _ := c.CachedAccess(dir); !access.IsImmutable() {
 		return false
 	}
-	return c.listFirstPage(ctx, dir)
-}
-
-func (c *Client) listFirstPage(ctx context.Context, dir ident.Ino) bool {
 	if l, _ := c.cachedListing(dir); l != nil {
 		return false
 	}
-	_, err := c.list(ctx, dir, 0, settledInodes)
-	return err == nil
+	_, listed := c.guessPage(ctx, dir, 0, settledInodes)
+	return listed || c.awaitGuess(ctx, func(ctx context.Context) error { // The names alone keep each next miss from waiting again.
+		_, err := c.fetchPage(ctx, dir, 0, noInodes)
+		return err
+	})
 }
 
 // listBelow follows the first use of an immutable folder's listing. Each subfolder is on a shard of its own.
@@ -54,7 +53,9 @@ func (c *Client) listBelow(l *listing) {
 		c.spawn(func() {
 			ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
 			defer cancel()
-			c.listFirstPage(ctx, dir)
+			if l, _ := c.cachedListing(dir); l == nil {
+				_, _ = c.list(ctx, dir, 0, settledInodes) // A look-up meets any error again.
+			}
 		})
 	}
 }

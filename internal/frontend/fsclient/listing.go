@@ -136,32 +136,45 @@ func (c *Client) List(ctx context.Context, dir ident.Ino, after fsop.Cookie, ino
 	} else if after == 0 {
 		c.scout.missed(ctx, dir)
 	}
-	if inodes || c.removals.inTree(c.clock.Now()) { // A kernel looks each name up before it removes it.
+	guess := noInodes
+	if access, _ := c.CachedAccess(dir); inodes {
 		return c.list(ctx, dir, after, allInodes)
-	} else if access, _ := c.CachedAccess(dir); access.IsImmutable() {
-		return c.list(ctx, dir, after, settledInodes)
+	} else if c.removals.inTree(c.clock.Now()) { // A kernel looks each name up before it removes it.
+		guess = allInodes
+	} else if access.IsImmutable() {
+		guess = settledInodes
+	} else if !c.flights.has(pageQuestion(dir, after)) { // or else it would join what may be a guess
+		return c.list(ctx, dir, after, noInodes)
 	}
-	return c.list(ctx, dir, after, noInodes)
+	if page, listed := c.guessPage(ctx, dir, after, guess); listed {
+		return page, nil
+	}
+	return c.fetchPage(ctx, dir, after, noInodes)
+}
+
+func pageQuestion(dir ident.Ino, after fsop.Cookie) question {
+	return question{method: fsop.List.ID, ino: dir, page: uint64(after)}
 }
 
 func (c *Client) list(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes whichInodes) (Page, error) {
-	cached := func() (Page, bool) {
-		l, held := c.cachedListing(dir)
-		if l == nil || !l.covers(after+1) {
-			return Page{}, false
-		}
-		if len(l.edits) > 0 {
-			l = l.merged()
-			c.meta.listings.putLeased(uint64(dir), held, l.entry())
-		}
-		page := l.page(after)
-		return page, len(page.Entries) > 0 || !page.More
-	}
+	cached := func() (Page, bool) { return c.cachedPage(dir, after) }
 	if page, hit := cached(); hit {
 		return page, nil
 	}
-	return merged(ctx, &c.flights, question{method: fsop.List.ID, ino: dir, page: uint64(after)}, cached,
-		func() (Page, error) { return c.fetchPage(ctx, dir, after, inodes) })
+	return merged(ctx, &c.flights, pageQuestion(dir, after), cached, func() (Page, error) { return c.fetchPage(ctx, dir, after, inodes) })
+}
+
+func (c *Client) cachedPage(dir ident.Ino, after fsop.Cookie) (Page, bool) {
+	l, held := c.cachedListing(dir)
+	if l == nil || !l.covers(after+1) {
+		return Page{}, false
+	}
+	if len(l.edits) > 0 {
+		l = l.merged()
+		c.meta.listings.putLeased(uint64(dir), held, l.entry())
+	}
+	page := l.page(after)
+	return page, len(page.Entries) > 0 || !page.More
 }
 
 func (c *Client) cachedListing(dir ident.Ino) (*listing, Lease) {

@@ -90,8 +90,42 @@ func (c *Client) listAhead(ctx context.Context, dir ident.Ino) bool {
 		}
 		after = l.through
 	}
-	_, err := c.list(ctx, dir, after, settledInodes)
-	return err == nil
+	_, listed := c.guessPage(ctx, dir, after, settledInodes)
+	return listed
+}
+
+// guessPatience is how long a call waits for what is fetched on a guess, beyond some round trips. That is enough for a cold folder
+// while the bucket is sound. The guess may need parts of the bucket that the call does not.
+const guessPatience = 500 * time.Millisecond
+
+// awaitGuess fetches in the background, and reports whether that has succeeded in time. The call meets any error again by itself.
+func (c *Client) awaitGuess(ctx context.Context, fetch func(context.Context) error) bool {
+	outcome := make(chan error, 1)
+	c.spawn(func() {
+		ctx, cancel := context.WithTimeout(c.life, fetchTimeout)
+		defer cancel()
+		outcome <- fetch(ctx)
+	})
+	ctx, cancel := context.WithTimeout(ctx, guessPatience+4*c.distance.roundTrip())
+	defer cancel()
+	failure, err := await(ctx, outcome)
+	return err == nil && failure == nil
+}
+
+// guessPage is list as a guess.
+func (c *Client) guessPage(ctx context.Context, dir ident.Ino, after fsop.Cookie, inodes whichInodes) (_ Page, listed bool) {
+	page, listed := c.cachedPage(dir, after)
+	if listed {
+		return page, true
+	}
+	fetched := new(Page)
+	if !c.awaitGuess(ctx, func(ctx context.Context) (err error) {
+		*fetched, err = c.list(ctx, dir, after, inodes)
+		return err
+	}) {
+		return Page{}, false
+	}
+	return *fetched, true
 }
 
 // statAhead is told of each entry that a listing answered with. A Stat usually follows, so once enough of them would
@@ -121,11 +155,14 @@ func (c *Client) statAhead(ctx context.Context, dir ident.Ino, l *listing, found
 	if visits != int64(due) {
 		return
 	}
-	for after := fsop.Cookie(0); l.covers(after + 1); {
-		page, err := c.fetchPage(ctx, dir, after, likelyInodes)
-		if err != nil || !page.More || len(page.Entries) == 0 {
-			return // the Stat that follows meets any error again
+	c.awaitGuess(ctx, func(ctx context.Context) error {
+		for after := fsop.Cookie(0); l.covers(after + 1); {
+			page, err := c.fetchPage(ctx, dir, after, likelyInodes)
+			if err != nil || !page.More || len(page.Entries) == 0 {
+				return err
+			}
+			after = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
 		}
-		after = fsop.CookieOf(page.Entries[len(page.Entries)-1].Name)
-	}
+		return nil
+	})
 }
