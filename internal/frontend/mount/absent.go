@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -22,8 +23,8 @@ import (
 // The kernel keeps the absent names of a quiet folder for ever. A walk checks a folder's attributes before it uses any name there,
 // and those end with their lease. So they are a gate: a walk gets no other version of them until the names have expired.
 //
-// A revocation only drops the attributes, which takes no lock, so two mounts never wait for each other. An expiry takes the folder's
-// lock. A look-up that finds nothing holds that until it has started its timeout, so no late caller can undo an expiry.
+// A revocation only drops the attributes, which takes no lock, so two mounts never wait for each other. An expiry waits for the
+// folder's lock, which a look-up that finds nothing holds until it has started its timeout. So no late caller can undo it.
 
 var (
 	// RuleGate is what makes a new file show where a job has missed it before.
@@ -62,11 +63,17 @@ func editionOf(attr *fsop.Attr, lease fsclient.Lease) edition {
 
 // gate has the absent names that the kernel may keep in one folder.
 type gate struct {
-	mu      sync.Mutex // may be taken under any other lock
-	of      edition    // of which they are all true
-	names   map[string][]*ledger.Record[absentRecord]
-	expired chan struct{} // nil unless they are being expired
+	holders atomic.Int32 // requests that may have the folder's lock
+
+	mu     sync.Mutex // may be taken under any other lock
+	of     edition    // of which they are all true
+	names  map[string][]*ledger.Record[absentRecord]
+	expiry *expiry // nil unless they are being expired
 }
+
+// hold and release enclose the handling of a request that may have the folder's lock.
+func (g *gate) hold()    { g.holders.Add(1) }
+func (g *gate) release() { g.holders.Add(-1) }
 
 // absentRecords has each name from before the kernel is told until it has expired.
 const absentRecords ledger.Kind[absentRecord] = 80
@@ -87,6 +94,8 @@ type gates struct {
 	serial  atomic.Uint32
 	count   atomic.Int64 // of names
 	used    sync.Map     // has each *node whose gate has names
+
+	droppers sync.Map // has a *droppingWalk for each thread.ID that is in one
 }
 
 // quietEdition comes before a look-up. If the lease still stands after that, the answer is true of this edition.
@@ -110,7 +119,7 @@ func (gs *gates) keep(at place, of edition, lease fsclient.Lease) bool {
 	g := &at.dir.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.expired != nil || lease.Until() <= leaseClock.Now() && RuleAbsentUnderLease.Kept() || !gs.voucher.isOn() {
+	if g.expiry != nil || lease.Until() <= leaseClock.Now() && RuleAbsentUnderLease.Kept() || !gs.voucher.isOn() {
 		return false
 	} else if g.of != of {
 		if len(g.names) == 0 {
@@ -189,11 +198,11 @@ func (gs *gates) restore(nodeOf func(fusedev.NodeID) *node) {
 	}
 }
 
-// isOpenAt reports whether all the names are true of an edition.
+// isOpenAt reports whether all the names are true of an edition. An expiry shuts the gate too, so that it finds the lock free.
 func (g *gate) isOpenAt(now edition) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.names == nil || now == g.of && now != edition{}
+	return g.names == nil || now == g.of && now != edition{} && g.expiry == nil
 }
 
 func (g *gate) kept() []string {
@@ -203,28 +212,24 @@ func (g *gate) kept() []string {
 }
 
 // expire begins to end the timeouts of a folder's names, unless that is under way. No name is added meanwhile.
-func (gs *gates) expire(dir *node) (expired <-chan struct{}) {
+func (gs *gates) expire(dir *node) *expiry {
 	g := &dir.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.expired == nil {
-		g.expired = make(chan struct{})
+	if g.expiry == nil {
+		e := &expiry{done: make(chan struct{})}
+		g.expiry = e
 		go func() {
-			for _, name := range g.kept() {
-				for err := gs.conn.ExpireName(dir.id, name); err != nil && !fusedev.Gone(err); err = gs.conn.ExpireName(dir.id, name) {
-					if time.Sleep(pollEvery); gs.ctx.Err() != nil {
-						return
-					}
-				}
+			if gs.expireAll(dir, e) {
+				gs.clear(dir)
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				close(e.done)
+				g.expiry = nil
 			}
-			gs.clear(dir)
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			close(g.expired)
-			g.expired = nil
 		}()
 	}
-	return g.expired
+	return g.expiry
 }
 
 // awaitGate comes between reading a folder's attributes and giving them to a program. It returns once each name that the caller may
@@ -233,15 +238,22 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 	if !dir.isDir || dir.gate.isOpenAt(now) || !RuleGate.Kept() {
 		return nil
 	}
-	expired := ns.gates.expire(dir)
+	e := ns.gates.expire(dir)
 	var sendBack <-chan time.Time
-	for locked := time.After(lockedAfter); ; {
+	for locked, ended := time.After(lockedAfter), e.ended.Load(); ; {
 		select {
-		case <-expired:
+		case <-e.done:
 			return nil
 		case <-r.Context().Done():
 			return unix.EINTR
 		case <-locked:
+			if before := ended; !e.walks.Load() {
+				if ended = e.ended.Load(); ended > before { // It has the lock, and will soon be over.
+					locked = time.After(lockedAfter)
+					continue
+				}
+			}
+			e.walks.Store(true)
 			call, err := r.Thread().AwaitCall(r.Context())
 			use := thread.NameUseUnknown
 			if RuleStacks.Kept() {
@@ -249,7 +261,7 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 			}
 			if !RulePassHolder.Kept() {
 				continue
-			} else if use == thread.UsesNoName || ns.areStillAbsent(r, dir, expired) {
+			} else if use == thread.UsesNoName || ns.areStillAbsent(r, dir, e) {
 				return nil
 			} else if use == thread.NameUseUnknown && (err != nil || call.MayLock()) || ns.isMover(r) {
 				sendBack = time.After(followWait)
@@ -263,15 +275,20 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 	}
 }
 
-// areStillAbsent spares a walk the wait for a slow change that has the folder's lock, if that is of another name.
-func (ns *names) areStillAbsent(r *request, dir *node, expired <-chan struct{}) bool {
-	for _, name := range dir.gate.kept() {
+// areStillAbsent spares a walk the wait for a slow change that has the folder's lock, if that is of another name. A name's look-up
+// may need the bucket, so the end of the expiry ends it.
+func (ns *names) areStillAbsent(r *request, dir *node, e *expiry) bool {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	go func() {
 		select {
-		case <-expired:
-			return true
-		default:
+		case <-e.done:
+			cancel()
+		case <-ctx.Done():
 		}
-		if found, err := ns.client.Lookup(r.Context(), dir.ino, name); err != nil || found.Ino != 0 {
+	}()
+	for _, name := range dir.gate.kept() {
+		if found, err := ns.client.Lookup(ctx, dir.ino, name); err != nil || found.Ino != 0 || ctx.Err() != nil {
 			return false
 		}
 	}

@@ -247,6 +247,8 @@ func (ops *nameOps) readdir(r *request, dir *node) error {
 	if handleID(r) == restartHandle {
 		return unix.EACCES
 	}
+	dir.gate.hold()
+	defer dir.gate.release()
 	note := ops.trailOf(r.Thread()).listing.begin(r, dir)
 	if note != nil { // The look-ups that complete this listing must be seen.
 		ops.keepNoNames()

@@ -25,6 +25,8 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	if len(name) > fsop.MaxName {
 		return unix.ENAMETOOLONG
 	}
+	dir.gate.hold()
+	defer dir.gate.release()
 	at, trail := place{dir, name}, ops.trailOf(r.Thread())
 	trail.takeMove()
 	defer trail.told()

@@ -69,6 +69,8 @@ func newNames(shared *services, state *State, voucher *voucher, refreshOwners fu
 func (ns *names) changeNames(r *request, change func() error, places ...place) error {
 	for _, p := range places {
 		p.dir.freeUpTo(ns.sightings.Load())
+		p.dir.gate.hold()
+		defer p.dir.gate.release()
 	}
 	ns.mu.Lock()
 	ended := ns.changingHere(places)

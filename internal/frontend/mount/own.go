@@ -213,6 +213,7 @@ func (fs *fileSystem) answerOwn(r *request) bool {
 func (fs *fileSystem) answerOwnCall(r *request) {
 	folder := fuse.Attr{Ino: uint64(ownFolder), Mode: unix.S_IFDIR | 0o111, Nlink: 2}
 	switch op := r.Op(); {
+	case fs.gates.answerDropper(r):
 	case op == fusedev.Open:
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: ownHandle, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}))
 	case op == fusedev.Lookup && isDot(r):

@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
+)
+
+// A notification expires a name in microseconds, but needs the folder's lock for itself. While it waits for that, so does each
+// later look-up, and no signal ends those waits. So it is sent only while no request has the lock.
+//
+// Otherwise the mount walks to each name itself, and sends that walk back. The kernel repeats it with no trust in its cache
+// (LOOKUP_REVAL in fs/namei.c), so it drops an absent name, and then needs only a share of the lock to ask about it.
+// That look-up waits for an earlier one of the same name, and drops its answer too, so no late caller can undo it.
+
+// RuleExpireAside keeps a look-up that waits for the bucket from holding up every path through its folder.
+var RuleExpireAside = rule.Declare("an expiry does not queue for a folder's lock behind a request")
+
+// expiry ends the timeouts of one folder's absent names.
+type expiry struct {
+	done  chan struct{}
+	ended atomic.Int64 // names, so far
+	walks atomic.Bool  // it sends no more notifications, so callers may go on to take the lock
+}
+
+// expireAll returns false if the mount stops first.
+func (gs *gates) expireAll(dir *node, e *expiry) bool {
+	_ = gs.conn.DropAttr(dir.id) // Walks must come to the gate. This fails only if the kernel has let the folder go.
+	for _, name := range dir.gate.kept() {
+		for err := gs.expireName(dir, name, e); err != nil && !fusedev.Gone(err); err = gs.expireName(dir, name, e) {
+			if time.Sleep(pollEvery); gs.ctx.Err() != nil {
+				return false
+			}
+		}
+		e.ended.Add(1)
+	}
+	return true
+}
+
+func (gs *gates) expireName(dir *node, name string, e *expiry) error {
+	for began := leaseClock.Now(); dir.gate.holders.Load() > 0 && !e.walks.Load(); time.Sleep(pollEvery) {
+		if leaseClock.Now().Sub(began) > lockedAfter {
+			e.walks.Store(true)
+		}
+	}
+	if e.walks.Load() && RuleExpireAside.Kept() && gs.walkToDrop(dir, name) {
+		return nil
+	}
+	return gs.conn.ExpireName(dir.id, name)
+}
+
+// droppingWalk is a call of the mount's own that has the kernel drop an absent name.
+type droppingWalk struct {
+	dir             *node
+	sentBack, asked atomic.Bool
+}
+
+// walkToDrop reports whether the kernel has asked about a name, and so no longer keeps it as absent.
+func (gs *gates) walkToDrop(dir *node, name string) bool {
+	own, err := gs.voucher.reachByID(dir)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Close(own) }()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	self, walk := thread.ID(unix.Gettid()), &droppingWalk{dir: dir}
+	gs.droppers.Store(self, walk)
+	defer gs.droppers.Delete(self)
+	gs.voucher.ownCalls.Add(1)
+	defer gs.voucher.ownCalls.Add(-1)
+	fd, err := unix.Openat(own, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err == nil {
+		_ = unix.Close(fd)
+	}
+	return walk.asked.Load() && errors.Is(err, unix.EINTR)
+}
+
+// answerDropper reports whether it has answered a request of such a walk. EINTR leaves a name that exists as it is.
+func (gs *gates) answerDropper(r *request) bool {
+	known, _ := gs.droppers.Load(r.Thread())
+	switch walk, _ := known.(*droppingWalk); {
+	case walk == nil || r.Node() != walk.dir.id:
+		return false
+	case r.Op() == fusedev.Lookup:
+		walk.asked.Store(true)
+		r.Fail(unix.EINTR)
+	case walk.sentBack.Swap(true):
+		return false
+	default:
+		r.Fail(unix.ESTALE)
+	}
+	return true
+}
