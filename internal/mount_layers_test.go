@@ -32,7 +32,7 @@ var apart = []string{"readOps", "nameOps", "writeOps"}
 // method of one that is listed. A part's own methods, and those of a type inside it, count for the file that declares them.
 var mayAssign = map[string]string{
 	"accessCache": "access attrs directories nodes setattr users",
-	"attrCache":   "attrs create expiry immutable nodes records squashed",
+	"attrCache":   "attrs create expiry nodes records squashed",
 	"awaitsMaker": "directories immutable",
 	"backed":      "backed bareopens files openings",
 	"busyFolder":  "busyfolders",
@@ -284,9 +284,37 @@ func TestAMountsLayersStayApart(t *testing.T) {
 	}
 }
 
+// madeUpAttrs lists the files that make attributes for the kernel past outward.go, which decides whether the kernel may take them.
+// own.go may describe the mount's own folder, which has no node.
+func (m *mountSource) madeUpAttrs() (found []string) {
+	for name, file := range m.files {
+		for _, decl := range file.Decls {
+			if f, ok := decl.(*ast.FuncDecl); name == "outward" || ok && (f.Name.Name == "kernelAttr" || f.Name.Name == "answerOwnCall") {
+				continue
+			}
+			ast.Inspect(decl, func(code ast.Node) bool {
+				if id, ok := code.(*ast.Ident); ok && m.Uses[id] != nil {
+					if used := m.Uses[id]; used.Name() == "kernelAttr" || used.Name() == "Attr" && used.Pkg().Name() == "fuse" {
+						found = append(found, name+".go makes attributes for a reply")
+					}
+				}
+				return true
+			})
+		}
+	}
+	return found
+}
+
+func TestOneFileMakesTheAttributesOfAMountsReplies(t *testing.T) {
+	for _, wrong := range loadMount(t, unedited).madeUpAttrs() {
+		t.Error(wrong)
+	}
+}
+
 func TestBreachesOfAMountsShapeAreFound(t *testing.T) {
 	breaches := `
 		func breach(n *node, u *unsaved) { n.barred++; u.reach = 0; n.gone.Store(true); delete(n.open, nil); _ = &n.inode.Size; _ = node{ino: 1} }
+		var _ = kernelAttr
 		type writer interface{ fallocate(*request, *node) error }
 	`
 	for i := range mostMethods {
@@ -299,7 +327,7 @@ func TestBreachesOfAMountsShapeAreFound(t *testing.T) {
 		return strings.Replace(text, "type readOps struct {", "type readOps struct {\nothers map[int][]*nameOps\nwriter writer;", 1) + breaches
 	})
 	delete(m.files, "nodes") // What the list says of that file is then stale.
-	found := append(m.wrongAssignments(), m.wrongLayers()...)
+	found := slices.Concat(m.wrongAssignments(), m.wrongLayers(), m.madeUpAttrs())
 	for _, want := range []string{
 		"layers.go may not assign a node's pageCache",
 		"layers.go may not assign a node's unsaved",
@@ -309,6 +337,7 @@ func TestBreachesOfAMountsShapeAreFound(t *testing.T) {
 		"layers.go may not assign a node's ino",
 		"nodes.go no longer assigns a node's woken, so take it off the list",
 		"fileSystem has over 45 methods of its own",
+		"layers.go makes attributes for a reply",
 		"readOps can reach nameOps",
 		"readOps can call writeOps.fallocate through an interface",
 	} {

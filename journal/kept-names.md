@@ -27,7 +27,7 @@ A walk checks a folder's permissions before it uses any name there, and asks for
 
 The trial also waited for each caller to run before an expiry. Absent names do not need that. The kernel gives one its timeout only in `fuse_lookup`, under the folder's lock, which the expiry takes.
 
-An expiry can wait long for that lock, behind a change that the cluster is slow to take. After 5 ms a caller therefore goes on if its stack shows that it is in no walk, or if each kept name is found to be still absent.
+An expiry can wait long for that lock, behind a change that the cluster is slow to take. Since [N204](bugs/N204-one-cold-name-hangs-a-warm-folder.md) it holds up nobody by that. After 5 ms a caller therefore goes on if its stack shows that it is in no walk, or if each kept name is found to be still absent.
 If neither holds, and it may have the lock itself, as a stacked file system may, it is sent back with ESTALE after a second. The kernel then repeats the call and uses no cached name.
 The first form let only changes go on, and sent back every other call that was no walk. A tester, a model, paused a node under a look-up, and got ESTALE from `fstat` and `fchdir`, which the kernel does not repeat.
 
@@ -59,7 +59,7 @@ A name lasts from its third look-up. The whole suite found one wrong answer in t
 The kernel's timeouts count ticks, and leases count the boot clock. A gate that is open when the two part stays open too long. Folders' attributes always had this weakness, and absent names now share it.
 
 **A pause.** A guest with Linux 6.12 and 250 ticks a second asked for one absent name without a break. Its emulator was stopped for 5 s, while another mount made the name. The guest then went on missing it in five of nine pauses, for 0.6 to 5.7 ms.
-That is until its next tick or two, which bring the count up to date. So this is a new wrong answer in a case that 0.5.0 got right, and `--ask-names` is there for it. Only a hook in the kernel that read the boot clock could close it, and none was tried.
+That is until its next tick or two, which bring the count up to date. So this is a new wrong answer in a case that 0.5.0 got right, and `--ask-names` is there for it. It is listed as [W101](bugs/W101-kept-names-after-a-pause.md), with what has been tried since.
 
 **A suspend.** The mount has `systemd-logind` delay each suspend until it has dropped all timeouts, and gives none until that is over (`RuleShutBeforeSuspend`). One that cannot reach it keeps no names, unless its kernel cannot suspend.
 In the same guest, a program made 707 calls in 4 s once the suspend had been announced, against 64,000 or more before. So the gates were shut. The guest never woke from a real suspend, so the time after one was not measured.
@@ -98,4 +98,4 @@ Render night ran on 0.5.0 and on this at the same time, on the same four cores o
 
 ## Who keeps no names
 A user's mount cannot open handles, and some containers refuse real-time priority. Those give programs timeouts as before. So does a mount from its first sight of Samba or Ganesha, whose steps it must see, or of a caller outside its PID namespace.
-A planned restart ends all kept names first, so that the way back to 0.5.0 is safe. A crash restarts the same program. Only a keeper's death under systemd, just after an older program has been installed, could leave names to a program that knows of none.
+A planned restart ends all kept names first. Since 0.7.0 no program that knows of none can take a mount over ([N206](bugs/N206-names-outlive-their-voucher.md)).

@@ -17,8 +17,8 @@ import (
 
 const (
 	leastMountMemory = 128 << 20
-	// programBytes is about what the program's own pages take, which the collector does not count.
-	programBytes = 24 << 20
+	// programBytes is about what the program's own pages and the ledger take, which the collector does not count.
+	programBytes = 40 << 20
 )
 
 // limitNodeMemory sizes a node's caches and tables for a limit, or if that is zero for its machine or cgroup.

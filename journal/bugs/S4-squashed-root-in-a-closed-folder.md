@@ -17,6 +17,8 @@ the look-up is answered, and the caller's next request about it is refused.
 A new tester broke that with `ln` and `cp`. A link makes no request about its source, and `cp` keeps an `O_PATH` descriptor of its target folder. So the look-up is now answered only for calls that keep nothing,
 and fails for any other. Root is also refused a link to a file that 65534 may not read and write.
 
+That answer was no safe bar, and [N202](N202-a-squashed-root-gets-into-a-closed-folder.md) has replaced it.
+
 ## Test
 `TestSquashedRootDoesNothingInAClosedFolder` and `TestSquashedRootKeepsNothingThatAClosedFolderHas`.
 

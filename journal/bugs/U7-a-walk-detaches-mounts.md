@@ -34,14 +34,14 @@ But just after a rename had returned, an open with `O_PATH` still found the old 
 That kernel keeps the mounts if the entry moves before the answer. So a look-up which finds that a name no longer stands for the kernel's folder now waits until the mount has moved it, for 3 s at most (`frontend/mount/submounts.go`).
 In the race above, 15 mounts of 15 were lost without the wait, and none of 60 with it. We have not read that kernel's source, so why it keeps them is only observed.
 
-A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does. An unseen caller waits, and loses those 3 s if it has such a lock. Nor does it unless the mount's own namespace has something mounted on the tree. The mount's own renames have not changed.
+A look-up does not wait if its caller may hold a lock that the move needs, as one that makes the old name again does. An unseen caller waits, and loses those 3 s if it has such a lock. Nor does it unless the mount's own namespace has something mounted on the tree.
 
 **We were wrong to take that for a trait of the version.** A later machine's kernel, which also calls itself 7.3.0, lost the mounts in every run, with 0.5.0 too. A bare FUSE server there lost them although the entry had moved first.
-So the tests now ask every kernel for the part that is ours, which is that the walk waits for the move. They also want the mounts to stay wherever the kernel is seen to keep them in that order.
+So the tests now ask every kernel for the part that is ours, which is that the walk waits for the move. They also want the mounts to stay wherever a bare server keeps them in that order.
 
 **Cost.** A look-up of such a name reads the table of mounts, and on a tree with mounts it waits for the move. That was not timed.
 
-**It became more frequent in 0.6.0 for a mount's own rename.** Side by side on that kernel, a tester, a model, lost the mount in 13, 11 and 12 rounds of 15, against 5, 2 and 8 with 0.5.0. That build still polled, and the cause was not traced.
+**It became more frequent in 0.6.0 for a mount's own rename.** Side by side on that kernel, a tester, a model, lost the mount in 13, 11 and 12 rounds of 15, against 5, 2 and 8 with 0.5.0. That part has since been fixed as [N205](N205-a-mounts-own-rename-detaches-mounts.md).
 After another mount's rename both releases lost 14 or 15. In most rounds that lost it, `getcwd` below the folder was also wrong 2 s later.
 
 ## The way round

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,26 @@ type gate struct {
 	of     edition    // of which they are all true
 	names  map[string][]*ledger.Record[absentRecord]
 	expiry *expiry // nil unless they are being expired
+
+	vacancies []*vacancy // oldest first; it is copied for each change
+}
+
+func (g *gate) addVacancy(v *vacancy) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.vacancies = append(slices.Clip(g.vacancies), v)
+}
+
+func (g *gate) endVacancies(pick func(*vacancy) bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.vacancies = slices.DeleteFunc(slices.Clone(g.vacancies), pick)
+}
+
+func (g *gate) allVacancies() []*vacancy {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.vacancies
 }
 
 // hold and release enclose the handling of a request that may have the folder's lock.
@@ -93,9 +114,26 @@ type gates struct {
 	ledger  *ledger.Ledger
 	serial  atomic.Uint32
 	count   atomic.Int64 // of names
+	bytes   atomic.Int64 // that they take
+	room    atomic.Int64 // for those bytes, or zero for no limit
 	used    sync.Map     // has each *node whose gate has names
 
 	droppers sync.Map // has a *droppingWalk for each thread.ID that is in one
+}
+
+// bytesToKeep is about what a name takes in the map, and in the ledger with each record's handle.
+func bytesToKeep(name string) int64 {
+	const perName, perRecord = 96, 96
+	return int64(perName + len(name) + perRecord*(1+(len(name)-1)/len(absentRecord{}.Text)))
+}
+
+// fullness is the share of the nearer limit that the names take.
+func (gs *gates) fullness() float64 {
+	share := float64(gs.count.Load()) / mostAbsent
+	if room := gs.room.Load(); room > 0 {
+		share = max(share, float64(gs.bytes.Load())/float64(room))
+	}
+	return share
 }
 
 // quietEdition comes before a look-up. If the lease still stands after that, the answer is true of this edition.
@@ -128,7 +166,7 @@ func (gs *gates) keep(at place, of edition, lease fsclient.Lease) bool {
 		return false
 	} else if g.names[at.name] != nil { // The kernel has let it go.
 		return true
-	} else if len(g.names) >= mostAbsentInFolder || gs.count.Load() >= mostAbsent {
+	} else if len(g.names) >= mostAbsentInFolder || gs.fullness() >= 1 {
 		return false
 	}
 	var records []*ledger.Record[absentRecord]
@@ -151,6 +189,7 @@ func (gs *gates) add(at place, records []*ledger.Record[absentRecord]) {
 	}
 	if g.names[at.name] == nil {
 		gs.count.Add(1)
+		gs.bytes.Add(bytesToKeep(at.name))
 	}
 	g.names[at.name] = append(g.names[at.name], records...)
 }
@@ -163,7 +202,8 @@ func (gs *gates) clear(dir *node) {
 	if g.names == nil {
 		return
 	}
-	for _, records := range g.names {
+	for name, records := range g.names {
+		gs.bytes.Add(-bytesToKeep(name))
 		for _, record := range records {
 			record.Delete()
 		}
@@ -198,8 +238,13 @@ func (gs *gates) restore(nodeOf func(fusedev.NodeID) *node) {
 	}
 }
 
-// isOpenAt reports whether all the names are true of an edition. An expiry shuts the gate too, so that it finds the lock free.
+// isOpenAt reports whether walks may go on unseen with an edition of the folder's attributes.
 func (g *gate) isOpenAt(now edition) bool {
+	return g.isTrueOf(now) && !slices.ContainsFunc(g.allVacancies(), (*vacancy).isShut)
+}
+
+// isTrueOf reports whether all the names are true of an edition. An expiry counts against that, so that it finds the lock free.
+func (g *gate) isTrueOf(now edition) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.names == nil || now == g.of && now != edition{} && g.expiry == nil
@@ -235,7 +280,7 @@ func (gs *gates) expire(dir *node) *expiry {
 // awaitGate comes between reading a folder's attributes and giving them to a program. It returns once each name that the caller may
 // go on to use has been true at some time during its call.
 func (ns *names) awaitGate(r *request, dir *node, now edition) error {
-	if !dir.isDir || dir.gate.isOpenAt(now) || !RuleGate.Kept() {
+	if !dir.isDir || dir.gate.isTrueOf(now) || !RuleGate.Kept() {
 		return nil
 	}
 	e := ns.gates.expire(dir)
@@ -261,7 +306,7 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 			}
 			if !RulePassHolder.Kept() {
 				continue
-			} else if use == thread.UsesNoName || ns.areStillAbsent(r, dir, e) {
+			} else if use == thread.UsesNoName || ns.keepsNoFalseName(r, dir, e) {
 				return nil
 			} else if use == thread.NameUseUnknown && (err != nil || call.MayLock()) || ns.isMover(r) {
 				sendBack = time.After(followWait)
@@ -275,9 +320,9 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 	}
 }
 
-// areStillAbsent spares a walk the wait for a slow change that has the folder's lock, if that is of another name. A name's look-up
-// may need the bucket, so the end of the expiry ends it.
-func (ns *names) areStillAbsent(r *request, dir *node, e *expiry) bool {
+// keepsNoFalseName spares a walk the wait for a slow change that has the folder's lock. A name's look-up may need the bucket, so the
+// end of the expiry ends it.
+func (ns *names) keepsNoFalseName(r *request, dir *node, e *expiry) bool {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	go func() {
@@ -288,19 +333,20 @@ func (ns *names) areStillAbsent(r *request, dir *node, e *expiry) bool {
 		}
 	}()
 	for _, name := range dir.gate.kept() {
-		if found, err := ns.client.Lookup(ctx, dir.ino, name); err != nil || found.Ino != 0 || ctx.Err() != nil {
+		if found, err := ns.client.Lookup(ctx, dir.ino, name); err != nil || ctx.Err() != nil || found.Ino != 0 && !ns.dropEarly(ctx, place{dir, name}, e) {
 			return false
 		}
 	}
 	return true
 }
 
-// shed expires the names of the folders that were used longest ago, until no more than so many would be left.
-func (gs *gates) shed(most int64) {
-	excess := gs.count.Load() - most
-	if excess <= 0 {
+// shed expires the names of the folders that were used longest ago, until they would take no more than a share of their limits.
+func (gs *gates) shed(share float64) {
+	fullness := gs.fullness()
+	if fullness <= share {
 		return
 	}
+	excess := int64(math.Ceil(float64(gs.count.Load()) * (1 - share/fullness)))
 	usedAt := map[*node]int64{}
 	for key := range gs.used.Range {
 		dir, _ := key.(*node)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -462,4 +463,51 @@ func raceThroughFaults(t *testing.T, omitted ...*rule.Rule) (stale int64) {
 		faults = append(faults, b.restart)
 	}
 	return racePaths(a, b, faults...)
+}
+
+// To end a name takes the voucher one more descriptor, without which a rename would wait for the lease.
+func TestTheVoucherLeavesItselfDescriptors(t *testing.T) {
+	const limit = 200
+	a, b := keeping(t)
+	must(t, unix.Prlimit(b.server, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	for i := range limit + 20 {
+		a.mkdirs(fmt.Sprint(i))
+	}
+	most := 0
+	for round := 0; round < 5 || most < limit/2; round++ {
+		for i := range limit + 20 {
+			b.wantAbsent(fmt.Sprint(i, "/plugin.so"))
+		}
+		tables, err := filepath.Glob(fmt.Sprint("/proc/", b.server, "/task/*/fd"))
+		must(t, err)
+		for _, table := range tables {
+			open, _ := os.ReadDir(table) // The thread may have ended.
+			most = max(most, len(open))
+		}
+		if time.Sleep(100 * time.Millisecond); most >= limit-1 || round > 500 {
+			t.Fatalf("the fullest table has had %d descriptors of %d", most, limit)
+		}
+	}
+}
+
+func TestAbsentNamesKeepWithinAMountsMemory(t *testing.T) {
+	needKeptNames(t)
+	t.Parallel()
+	needCluster(t)
+	_, b := inNewFolder(t, startMount(t), startChild(t, cluster, forgetful, openTempDir(t), cluster.CredentialFile(creds.Client), []*rule.Rule{mount.RuleNoGates}))
+	name := func(i int) string { return fmt.Sprint(strings.Repeat("x", 150), i) }
+	b.missUntilKept(name(0))
+	const names = mostInodes << 10 / 150
+	for i := range names {
+		b.wantAbsent(name(i))
+	}
+	asked := 0
+	for i := 0; i < names; i += names / 100 {
+		before := b.lookups(name(i))
+		b.wantAbsent(name(i))
+		asked += int(b.lookups(name(i)) - before)
+	}
+	if asked < 80 {
+		t.Fatalf("the kernel asks about only %d in 100 of the names, whose text alone would fill the limit", asked)
+	}
 }

@@ -6,12 +6,10 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/retry"
 	"github.com/shoal-fs/shoal/internal/base/rule"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
@@ -52,7 +50,18 @@ type accessPush struct {
 	thread, own int
 	access      access
 	links       uint32
+	overtaken   bool // another reply may give the kernel a different mode or owner afterwards
 	wantsLock   bool // it has asked for the inode's, since the kernel takes no reply while a call changes the size
+}
+
+// mayTake comes before a reply whose attributes the kernel may take. It needs n.mu.
+func (n *node) mayTake(attr *fsop.Attr) {
+	if given := accessOf(attr); given != n.confirmed {
+		n.confirmed = access{}
+		if p := n.accessPush; p != nil && given != p.access {
+			p.overtaken = true
+		}
+	}
 }
 
 // settleAccess returns once the kernel has had the access of attr, which is current, or a later one.
@@ -95,7 +104,7 @@ func (attrs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Att
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	p := &accessPush{thread: unix.Gettid(), own: -1}
+	p := &accessPush{thread: unix.Gettid(), own: -1, access: want}
 	n.accessPush = p
 	defer func() { n.accessPush = nil; n.wake() }()
 	n.mu.Unlock()
@@ -134,7 +143,9 @@ func (attrs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Att
 		}
 		if uint32(stat.Mode) == now.Mode && thread.ShowsUID(stat.Uid, now.UID) && thread.ShowsGID(stat.Gid, now.GID) &&
 			(stat.Nlink > 0 || now.Nlink == 0 || n.unlinking.Load() > 0) {
-			n.confirmed, n.mayLackLinks = p.access, false
+			if n.mayLackLinks = false; !p.overtaken {
+				n.confirmed = p.access
+			}
 			return true, nil
 		}
 	}
@@ -221,7 +232,7 @@ func (attrs *attributes) answerPush(r *request, n *node) bool {
 	if attr.Size = stat.Size; stat.Nlink > 0 || n.unlinking.Load() > 0 {
 		attr.Nlink = stat.Nlink
 	}
-	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+	attrs.replyAttrs(r, n, &attr, pushed)
 	return true
 }
 

@@ -150,6 +150,6 @@ func (ops *nameOps) answerCreate(r *request, dir, n *node, flags uint32, last fu
 		return err
 	}
 	ops.sizes.noteOpen(r, n, flags)
-	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: ops.identity.Generation.entry(n.id, &attr), OpenOut: opened}))
+	r.Reply(fusedev.Bytes(&fuse.CreateOut{EntryOut: ops.entryOut(n, &attr, current), OpenOut: opened}))
 	return nil
 }

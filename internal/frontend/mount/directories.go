@@ -35,7 +35,7 @@ func (ops *nameOps) makeEntry(r *request, dir *node, op fsop.Create) error {
 		}
 		n, _ := ops.reference(r.Thread(), &attr, place{dir, op.Name})
 		n.awaitsMaker.Store(attr.Fixed&fsop.Unclosed != 0)
-		r.Reply(fusedev.Bytes(new(ops.identity.Generation.entry(n.id, &attr))))
+		r.Reply(fusedev.Bytes(new(ops.entryOut(n, &attr, current))))
 		return nil
 	}, place{dir, op.Name})
 }
@@ -86,7 +86,7 @@ func (ops *nameOps) link(r *request, dir *node) error {
 			return err
 		}
 		ops.referenceAgain(n.id)
-		r.Reply(fusedev.Bytes(new(ops.identity.Generation.entry(n.id, &attr))))
+		r.Reply(fusedev.Bytes(new(ops.entryOut(n, &attr, current))))
 		return nil
 	}, place{dir, name})
 }
@@ -190,9 +190,11 @@ func (ops *nameOps) rename(r *request, dir *node) error {
 	source, target := ops.heldAt(r.Thread(), from), ops.heldAt(r.Thread(), to)
 	expectAt(ops.client, from.slot(), source.node)
 	expectAt(ops.client, to.slot(), target.node)
+	answering, answeringOther := ops.vacate(r, source, from), func(bool) {}
 	endDeparture := beginDeparture(ops, r, source.node, dir, newDir)
 	defer func() { endDeparture(err == nil) }()
 	if op.Exchange {
+		answeringOther = ops.vacate(r, target, to)
 		endOther := beginDeparture(ops, r, target.node, newDir, dir)
 		defer func() { endOther(err == nil) }()
 	}
@@ -223,6 +225,8 @@ func (ops *nameOps) rename(r *request, dir *node) error {
 		}
 	}
 	ops.trailOf(r.Thread()).swapRenamed(dir != newDir)
+	answering(err == nil)
+	answeringOther(err == nil)
 	if errors.Is(err, unix.ESTALE) && ops.isPurged(r, newDir) {
 		return unix.ENOENT
 	}

@@ -1,13 +1,16 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
@@ -28,6 +31,9 @@ type expiry struct {
 	done  chan struct{}
 	ended atomic.Int64 // names, so far
 	walks atomic.Bool  // it sends no more notifications, so callers may go on to take the lock
+
+	early      sync.Map // has a *droppingWalk for each name that a caller could not wait for
+	earlySoFar atomic.Int32
 }
 
 // expireAll returns false if the mount stops first.
@@ -50,7 +56,7 @@ func (gs *gates) expireName(dir *node, name string, e *expiry) error {
 			e.walks.Store(true)
 		}
 	}
-	if e.walks.Load() && RuleExpireAside.Kept() && gs.walkToDrop(dir, name) {
+	if e.walks.Load() && RuleExpireAside.Kept() && gs.walkToDrop(&droppingWalk{place: place{dir, name}}) {
 		return nil
 	}
 	return gs.conn.ExpireName(dir.id, name)
@@ -58,29 +64,61 @@ func (gs *gates) expireName(dir *node, name string, e *expiry) error {
 
 // droppingWalk is a call of the mount's own that has the kernel drop an absent name.
 type droppingWalk struct {
-	dir             *node
-	sentBack, asked atomic.Bool
+	place
+	thread                    atomic.Uint32
+	sentBack, repeated, asked atomic.Bool
+	over                      atomic.Bool
 }
 
 // walkToDrop reports whether the kernel has asked about a name, and so no longer keeps it as absent.
-func (gs *gates) walkToDrop(dir *node, name string) bool {
-	own, err := gs.voucher.reachByID(dir)
+func (gs *gates) walkToDrop(walk *droppingWalk) bool {
+	defer walk.over.Store(true)
+	own, err := gs.voucher.reachByID(walk.dir)
 	if err != nil {
 		return false
 	}
 	defer func() { _ = unix.Close(own) }()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	self, walk := thread.ID(unix.Gettid()), &droppingWalk{dir: dir}
+	self := thread.ID(unix.Gettid())
+	walk.thread.Store(uint32(self))
 	gs.droppers.Store(self, walk)
 	defer gs.droppers.Delete(self)
 	gs.voucher.ownCalls.Add(1)
 	defer gs.voucher.ownCalls.Add(-1)
-	fd, err := unix.Openat(own, name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	fd, err := unix.Openat(own, walk.name, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err == nil {
 		_ = unix.Close(fd)
 	}
 	return walk.asked.Load() && errors.Is(err, unix.EINTR)
+}
+
+// mostEarly bounds the threads of dropEarly in one folder.
+const mostEarly = 64
+
+// dropEarly reports whether the kernel has dropped a name that has become false, though a change has the folder's lock or waits for
+// it. The walk drops the name before it comes to the lock. It then waits for no late caller, so those are awaited first.
+func (ns *names) dropEarly(ctx context.Context, at place, e *expiry) bool {
+	known, begun := e.early.LoadOrStore(at.name, &droppingWalk{place: at})
+	walk, _ := known.(*droppingWalk)
+	if !begun {
+		if e.earlySoFar.Add(1) > mostEarly || !RuleExpireAside.Kept() || !RuleStacks.Kept() {
+			walk.over.Store(true)
+			return false
+		}
+		go func() {
+			ns.awaitTold(func(s sighting) bool { return s.slot == at.slot() })
+			ns.gates.walkToDrop(walk)
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, followWait) // The caller may have the lock itself, and the walk's stack may not tell.
+	defer cancel()
+	for !walk.over.Load() && clock.Sleep(ctx, pollEvery) == nil {
+		if walk.repeated.Load() && thread.ID(walk.thread.Load()).WaitsToLookUp() && !walk.over.Load() {
+			return true
+		}
+	}
+	return walk.asked.Load()
 }
 
 // answerDropper reports whether it has answered a request of such a walk. EINTR leaves a name that exists as it is.
@@ -93,6 +131,7 @@ func (gs *gates) answerDropper(r *request) bool {
 		walk.asked.Store(true)
 		r.Fail(unix.EINTR)
 	case walk.sentBack.Swap(true):
+		walk.repeated.Store(true)
 		return false
 	default:
 		r.Fail(unix.ESTALE)

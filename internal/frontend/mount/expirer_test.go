@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,23 @@ func TestASlowLookUpHoldsUpNoOtherPathOnlyByTheRule(t *testing.T) {
 		return endsSoon(t, omitted, func() error {
 			return errors.Join(b.walkTo("lib/texture"), b.walkTo("lib/other"), b.walkTo("lib/3"))
 		}, finish)
+	})
+}
+
+// The slow change has the whole lock, so only names that the kernel has can be used meanwhile.
+func TestASlowChangeHoldsUpNoKnownPathOnlyByTheRule(t *testing.T) {
+	byTheRule(t, mount.RuleExpireAside, func(t *testing.T, omitted ...*rule.Rule) bool {
+		a, b := keeping(t, omitted...)
+		a.write("lib/old", "")
+		a.write("lib/texture", "")
+		b.open("lib/texture", unix.O_PATH)
+		b.missUntilKept("lib/plugin.so")
+		finish := b.heldUp(mount.AtChange, "old", func() error { return unix.Unlink(b.path("lib/old")) })
+		a.write("lib/plugin.so", "")
+		found := make(chan error, 1)
+		go func() { found <- b.walkTo("lib/plugin.so") }()
+		defer func() { must(t, <-found) }()
+		return endsSoon(t, omitted, func() error { return b.walkTo("lib/texture") }, func() error { return cmp.Or(finish(), error(unix.ENOENT)) })
 	})
 }
 

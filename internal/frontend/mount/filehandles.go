@@ -41,7 +41,7 @@ func (ops *nameOps) lookupByHandle(r *request, name string) error {
 	}
 	n := ops.referenceUnplaced(id, &inode.Attr)
 	ops.showInLookup(n, &inode, lease)
-	r.ReplyEntry(ops.identity.Generation.entry(n.id, &inode.Attr))
+	r.ReplyEntry(ops.entryOut(n, &inode.Attr, current))
 	return nil
 }
 

@@ -35,6 +35,8 @@ type placement struct {
 	ousted    []sighting         // of the names in it: see heldAt
 	scattered bool               // the kernel may not have managed to put it there
 	unnamed   bool               // the kernel has since dropped the name
+	former    place              // from which a look-up has last moved it, or zero
+	leftAt    clock.Instant      // when that was
 	dead      bool               // this mount has removed it, so the kernel lets nobody in again (S_DEAD)
 
 	movedHere bool           // a change of this mount to its name is under way
@@ -168,6 +170,10 @@ func (ns *names) mayMove(n *node, to place) bool {
 // put records a directory at a place. It needs ns.mu.
 func (ns *names) put(n *node, at place, scattered bool) {
 	ns.displace(n)
+	at.dir.gate.endVacancies(func(v *vacancy) bool { return v.name == at.name && (v.folder == n || !v.isShut()) })
+	if n.parent != nil && n.slot() != at.slot() {
+		n.former, n.leftAt = place{n.parent, n.name}, leaseClock.Now()
+	}
 	n.unwalked = n.unwalked || n.parent != nil && n.slot() != at.slot()
 	n.parent, n.name, n.cookie = at.dir, at.name, fsop.CookieOf(at.name)
 	n.scattered, n.unnamed = scattered, false
@@ -253,7 +259,7 @@ func (ns *names) noteDirMoved(n *node, to place, sure bool) {
 	}
 	ns.clearNameTimeout(n)
 	ns.put(n, to, !sure)
-	n.unwalked, n.carriedAt = false, ns.sightings.Add(1)
+	n.unwalked, n.carriedAt, n.former = false, ns.sightings.Add(1), place{}
 }
 
 // noteDirRemoved follows a change that has removed the directory that the kernel held.

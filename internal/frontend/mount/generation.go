@@ -1,11 +1,9 @@
 package mount
 
 import (
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
-	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // generation is that of the tree, as in ident.Cluster.Generation. The kernel puts it in each file handle, and refuses a
@@ -19,11 +17,6 @@ func (g generation) of(id fusedev.NodeID) uint32 {
 		return 0
 	}
 	return uint32(g)
-}
-
-// entry describes a node to the kernel, without timeouts.
-func (g generation) entry(id fusedev.NodeID, attr *fsop.Attr) fuse.EntryOut {
-	return fuse.EntryOut{NodeId: uint64(id), Generation: uint64(g.of(id)), Attr: kernelAttr(attr)}
 }
 
 // fileHandle returns what name_to_handle_at would (fuse_encode_fh in fs/fuse/inode.c).

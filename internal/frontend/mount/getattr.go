@@ -22,7 +22,7 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 	ops.confirmMove(r.Thread(), n)
 	if n.takeCreator(r.Thread()) {
 		// This is still the open that made the file, checking permissions. A lease would only delay the first write.
-		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(new(n.lastAttr()))}))
+		ops.replyAttrs(r, n, new(n.lastAttr()), current)
 		return nil
 	}
 	if n.isDir && !ops.horizon.leasesStand() { // for the replies that do not come to awaitParent
@@ -34,6 +34,9 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 		return nil
 	}
 	if n.isDir {
+		if err := ops.checkSquashedStep(r, n); err != nil {
+			return err
+		}
 		ops.moves.expectOnEntry(r, n)
 	}
 	if attr, hot := ops.hotDir(n); hot {
@@ -47,7 +50,7 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 			} else if _, err = ops.prepareToShow(r, n, &attr, edition{}); err != nil {
 				return err
 			}
-			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+			ops.replyAttrs(r, n, &attr, current)
 			return nil
 		}
 	}
@@ -60,16 +63,18 @@ func (ops *nameOps) getattr(r *request, n *node) error {
 	} else if !right {
 		lease = fsclient.Lease{}
 	}
-	out, shown := fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}, leasedAttr{inode.Attr, lease, ops.leasesAbove(n)}
 	if needsLink(r, &inode.Attr) {
-		out.Nlink = 1
+		inode.Nlink = 1
+		ops.replyAttrs(r, n, &inode.Attr, current)
+		return nil
+	}
+	if timeout := ops.immutables.attrTimeout(n, &inode.Attr); timeout > 0 {
+		out := ops.attrOut(n, &inode.Attr, current)
+		out.SetTimeout(timeout)
 		r.Reply(fusedev.Bytes(&out))
 		return nil
 	}
-	if out.SetTimeout(ops.immutables.attrTimeout(n, &inode.Attr)); out.Timeout() > 0 {
-		r.Reply(fusedev.Bytes(&out))
-		return nil
-	}
+	shown := leasedAttr{inode.Attr, lease, ops.leasesAbove(n)}
 	if n.isDir && ops.voucher.isOn() && lease.Until() != 0 && !ops.isMover(r) && n.isAskedAgain() {
 		ops.vouchFor(r, n, shown)
 	}
@@ -87,6 +92,9 @@ func (ops *nameOps) prepareToShow(r *request, n *node, attr *fsop.Attr, now edit
 		return false, err
 	}
 	if err := ops.awaitGate(r, n, now); err != nil {
+		return false, err
+	}
+	if err := ops.awaitVacancies(r, n); err != nil {
 		return false, err
 	}
 	return ops.awaitParent(r, n, attr)

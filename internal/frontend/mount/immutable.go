@@ -69,25 +69,10 @@ func (im *immutables) attrTimeout(n *node, attr *fsop.Attr) time.Duration {
 	if n.handles > 0 { // It is open as an ordinary file, so a lapse raises its size.
 		return 0
 	}
-	if leaseClock.Now() < n.askedUntil {
+	if n.questions > 0 {
 		return 0
 	}
-	if im.client.Facts().SquashRoot { // a barred look-up needs dropAttr to work
-		now := leaseClock.Now()
-		if now < n.attrHot {
-			return 0
-		}
-		n.attrExpiry = max(n.attrExpiry, now)
-	}
 	return forever
-}
-
-// askAgain is dropAttr for attributes that the kernel may have for ever.
-func (im *immutables) askAgain(n *node) {
-	n.mu.Lock()
-	n.askedUntil = leaseClock.Now().Add(warmFor)
-	n.mu.Unlock()
-	_ = im.conn.DropAttr(n.id) // The kernel may not have the inode yet.
 }
 
 // prepare comes before an open, and sets the node's final if it can. A file keeps its way of reading while it is open, since

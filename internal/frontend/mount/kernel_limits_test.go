@@ -30,11 +30,10 @@ func TestALockOnAFolderBindsOtherMounts(t *testing.T) {
 func TestAWalkThroughAFoldersOldNameLeavesItsMounts(t *testing.T) {
 	knownbug.Open(t, "U7", "scratch: no such file or directory")
 	needRoot(t)
-	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates, mount.RuleLastSoon)
+	renamer, walker := startMount(t), startMount(t, mount.RuleNoGates)
 	t.Run("before the move", func(t *testing.T) {
 		a, b := inNewFolder(t, renamer, walker)
-		a.mkdirs("old/tmp")
-		b.mountBelow("old/tmp")
+		stageSubmount(a, b)
 		finishWalk := b.heldUp(mount.AtLookup, "old", func() error { return unix.Unlink(b.path("old")) }) // with a lock that the move needs
 		must(t, a.rename("old", "new"))
 		wantError(t, finishWalk(), unix.ENOENT)
@@ -292,4 +291,25 @@ func TestAMovingFolderWithNoStackToReadIsNeverStale(t *testing.T) {
 	knownbug.OnRequest(t, "N28")
 	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleStacks))
 	keepAFolderMoving(t, a, b)
+}
+
+// After a pause of the whole machine, a job can run before both the mount and the kernel's next tick.
+func TestANewFileShowsJustAfterAPauseOfTheMachine(t *testing.T) {
+	knownbug.Open(t, "W101", "no such file or directory")
+	needKeptNames(t)
+	a, b := inNewFolder(t, startMount(t), startMount(t, mount.RuleNoGates, mount.RuleTicksGoOn))
+	for try := range 10 { // The mount may have dropped the attributes just before.
+		dir := fmt.Sprint(try)
+		a.mkdirs(dir)
+		lib := int(b.open(dir, unix.O_PATH).Fd())
+		find := func() error { return unix.Faccessat(lib, "ready", unix.F_OK, 0) }
+		b.untilKept("ready", func() { wantError(t, find(), unix.ENOENT) })
+		b.freeze(t)
+		a.write(dir+"/ready", "")
+		found := make(chan error)
+		go func() { found <- find() }()
+		time.Sleep(200 * time.Millisecond)
+		b.signal(t, unix.SIGCONT)
+		must(t, <-found)
+	}
 }

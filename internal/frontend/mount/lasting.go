@@ -148,7 +148,7 @@ func (ns *names) tendNames() {
 			tenure.Keep()
 		}
 		if on {
-			ns.gates.shed(mostAbsent * 3 / 4)
+			ns.gates.shed(0.75)
 		} else if ns.gates.shed(0); lasting == 0 && ns.gates.count.Load() == 0 {
 			ns.voucher.state.CompareAndSwap(vouchesLast, vouchesNot)
 		}

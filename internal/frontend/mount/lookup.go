@@ -30,6 +30,9 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	at, trail := place{dir, name}, ops.trailOf(r.Thread())
 	trail.takeMove()
 	defer trail.told()
+	if len(name)+1 != len(rest) && RuleOwnName.Kept() {
+		return ops.answerMisfit(r, trail, at, len(rest)-1)
+	}
 	immutableAt := ident.Pos(dir.immutableAt.Load())
 	if trail.caller == 0 { // No folder's name could be kept for it, and then a vouched timeout would never be of use.
 		ops.keepNoNames()
@@ -39,6 +42,15 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	if err != nil {
 		return err
 	}
+	if err := ops.checkSquashedLookup(r, dir, &found); err != nil {
+		return err
+	}
+	if left := leftFrom(r, dir, func(old string) bool { return old == name }, found.Ino == 0); left != nil {
+		return ops.replyLeft(r, trail, at, left)
+	}
+	if moved := ops.walkedToByOldName(r, at, &found); moved != nil {
+		return ops.refuseOldName(moved)
+	}
 	ops.holdForMove(r, at, found.Ino)
 	ops.noteFound(at, found.Ino)
 	slot := at.slot()
@@ -46,13 +58,9 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	if err := trail.listing.complete(r, ops.client, slot, &found); err != nil {
 		return err
 	}
-	barred, err := ops.barsLookup(r, trail, dir, &found)
-	if err != nil {
-		return err
-	}
 	finalIn := ops.immutables.folderOfFinalName(dir, immutableAt, &found)
 	if found.Ino == 0 {
-		ops.saw(trail, at, 0, false)
+		ops.saw(trail, at, 0)
 		if finalIn != nil {
 			ops.immutables.replyAbsent(r, finalIn)
 		} else if aroundKeeping(r, func() bool { return ops.gates.keep(at, quiet, quietLease) }) {
@@ -83,8 +91,8 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	}
 	if held != notHeld && child == nil || held == notHeld && inode.IsDir() && ops.isOnlyInTheWay(r, found.Ino, at) {
 		id := standInFor(found.Ino, trail.before(at))
-		ops.saw(trail, at, id, barred)
-		out := ops.identity.Generation.entry(id, &inode.Attr)
+		ops.saw(trail, at, id)
+		out := ops.identity.Generation.statelessEntry(id, &inode.Attr)
 		replyToLookup(r, fusedev.Bytes(&out), func(clock.Instant) bool { return false })
 		return nil
 	}
@@ -97,7 +105,7 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 		inPlace = false
 		ops.mayHaveMoved(child)
 	}
-	mustAsk := barred || checkAccessCall(ops.client, r, &inode.Attr) != nil
+	mustAsk := checkAccessCall(ops.client, r, &inode.Attr) != nil
 	if !inPlace || mustAsk {
 		lease = fsclient.Lease{}
 	}
@@ -113,18 +121,18 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 		ops.noteRecent(child)
 	}
 	if mustAsk {
-		ops.dropAttr(child) // so that the caller's next step asks
-		ops.immutables.askAgain(child)
+		trail.awaitQuestion(child)
+		_ = ops.conn.DropAttr(child.id) // The caller's next step must ask. The kernel may not have the inode yet.
 	}
 	timed := inPlace && !ops.servesSamba.Load()
 	if timed && !mustAsk && finalIn != nil && ops.immutables.keepsNameOf(&inode.Attr) {
-		ops.saw(trail, at, child.id, false)
-		ops.immutables.replyEntry(r, ops.identity.Generation.entry(child.id, &inode.Attr), ops.immutables.attrTimeout(child, &inode.Attr))
+		ops.saw(trail, at, child.id)
+		ops.immutables.replyEntry(r, ops.entryOut(child, &inode.Attr, current), ops.immutables.attrTimeout(child, &inode.Attr))
 		return nil
 	}
 	var nameLeases []fsclient.Lease
 	var lasting bool
-	if timed && !barred {
+	if timed {
 		nameLeases, lasting = ops.leasesIfBusy(trail, child, at)
 	}
 	shown, nameLease := leasedAttr{inode.Attr, lease, ops.leasesAbove(child)}, found.Lease
@@ -133,8 +141,8 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	} else if lasting = false; child.isDir {
 		child.noteUntimedName()
 	}
-	ops.saw(trail, at, child.id, barred)
-	out := ops.identity.Generation.entry(child.id, &inode.Attr)
+	ops.saw(trail, at, child.id)
+	out := ops.entryOut(child, &inode.Attr, current)
 	replyToLookup(r, fusedev.Bytes(&out), func(deadline clock.Instant) bool {
 		out.SetAttrTimeout(ops.grantAttr(child, shown, false, deadline))
 		if out.SetEntryTimeout(0); nameLeases != nil {

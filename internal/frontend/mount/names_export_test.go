@@ -26,6 +26,9 @@ var RuleShortFolderTimeout = rule.Declare("a busy folder's timeout is short")
 // RuleLastSoon is for staging a look-up of a folder. Without it, a name lasts only from when it would be busy.
 var RuleLastSoon = rule.Declare("a folder's name lasts after a few look-ups")
 
+// RuleTicksGoOn is left out for a machine that has just been paused. The kernel's timeouts of attributes then last a minute longer.
+var RuleTicksGoOn = rule.Declare("the kernel's ticks keep up with the boot clock")
+
 // RuleKeepNames stands for leaving out --ask-names.
 var RuleKeepNames = rule.Declare("the kernel keeps names")
 
@@ -47,6 +50,7 @@ const (
 	AtTimedReply = "timed-reply" // the same, for a reply that gives the name a timeout
 	AtMiss       = "miss"        // between finding a name absent and recording that the kernel keeps it
 	AtKeptMiss   = "kept-miss"   // between that and the reply
+	AtVouch      = "vouch"       // before the voucher asks for the attributes of a folder, with its inode's number for a name
 )
 
 // AfterRelease is no gate. Its file, with the name "file", is made whenever a release is over.
@@ -124,6 +128,22 @@ func init() {
 			passGate(r, at.point, at.nameAt)
 			return answer(fs, r, dir)
 		}
+	}
+
+	beforeVouching = func(dir *node) {
+		if RuleNoGates.Kept() {
+			return
+		}
+		for gate := GatePath(os.Args[1], AtVouch, fmt.Sprint(uint64(dir.ino))); isShut(gate); time.Sleep(time.Millisecond) {
+			_ = os.Symlink("voucher", gate+".reached")
+		}
+	}
+
+	inTicks = func(timeout time.Duration) time.Duration {
+		if timeout > 0 && !RuleTicksGoOn.Kept() {
+			return timeout + time.Minute
+		}
+		return timeout
 	}
 
 	afterStart = func(r *request) { passGate(r, AtRun, 0) }

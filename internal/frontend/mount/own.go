@@ -232,8 +232,7 @@ func (fs *fileSystem) answerOwnCall(r *request) {
 			r.Fail(unix.ENOENT)
 			return
 		}
-		_ = fs.conn.DropAttr(n.id) // a reply that set the size could block
-		r.Reply(fusedev.Bytes(new(fs.identity.Generation.entry(n.id, new(n.lastAttr())))))
+		r.Reply(fusedev.Bytes(new(fs.entryOut(n, new(n.lastAttr()), unwanted)))) // a reply that set the size could block
 	case r.Node() == ownFolder:
 		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: folder}))
 	default:
@@ -259,9 +258,10 @@ func (fs *fileSystem) answerOwnGetattr(r *request, n *node) {
 		attr.Mode |= unix.S_IFDIR // the root may not have been seen yet
 	}
 	if n.isDir || !sets {
-		_ = fs.conn.DropAttr(n.id)
+		fs.replyAttrs(r, n, &attr, unwanted)
+	} else {
+		fs.replyAttrs(r, n, &attr, current)
 	}
-	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
 }
 
 func isDot(r *request) bool {

@@ -17,8 +17,9 @@ const (
 )
 
 // prune asks the kernel to forget inodes while it knows too many. It would otherwise keep all that a walk has seen, until
-// the machine ran short of memory. It forgets none that is in use.
+// the machine ran short of memory. It forgets none that is in use. Absent names get a quarter as much room.
 func (ns *names) prune(most int, past *pastNodes) {
+	ns.gates.room.Store(int64(most) * nodeBytes / 4)
 	for pause, before := pruneEvery, 0; clock.Sleep(ns.ctx, pause) == nil; {
 		excess, known := ns.nodesBeyond(most, past)
 		if pause = pruneEvery; known == before { // the mount is idle, or they are all in use

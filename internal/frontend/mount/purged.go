@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // The mount is not told of a working directory, so the cluster purges a removed directory whoever is still in it. Nothing
@@ -23,7 +24,7 @@ func (ops *nameOps) answerIfPurged(r *request, n *node, stale error) error {
 		if !known {
 			return stale
 		}
-		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: attr}))
+		ops.replyAttrs(r, n, &attr, current)
 	case fusedev.Opendir:
 		r.Reply(fusedev.Bytes(&fuse.OpenOut{}))
 	default:
@@ -41,21 +42,19 @@ func (ops *nameOps) isPurged(r *request, n *node) bool {
 }
 
 // attrOfPurged asks the kernel for what only a predecessor has told it.
-func (ops *nameOps) attrOfPurged(n *node) (_ fuse.Attr, known bool) {
+func (ops *nameOps) attrOfPurged(n *node) (_ fsop.Attr, known bool) {
 	n.mu.Lock()
-	last, confirmed := n.inode.Attr, n.confirmed
+	attr, confirmed := n.inode.Attr, n.confirmed
 	n.mu.Unlock()
 	if confirmed != (access{}) {
-		last.Mode, last.UID, last.GID = confirmed.mode, confirmed.uid, confirmed.gid
+		attr.Mode, attr.UID, attr.GID, attr.ACL = confirmed.mode, confirmed.uid, confirmed.gid, confirmed.acl
 	}
-	attr := kernelAttr(&last)
-	if attr.Nlink = 0; last.Version != 0 {
+	if attr.Nlink = 0; attr.Version != 0 {
 		return attr, true
 	}
 	stat, err := ops.kernelStat(n)
-	attr.Mode, attr.Uid, attr.Gid, attr.Size = uint32(stat.Mode), stat.Uid, stat.Gid, stat.Size
-	attr.Atime, attr.Atimensec = uint64(stat.Atime.Sec), stat.Atime.Nsec
-	attr.Mtime, attr.Mtimensec = uint64(stat.Mtime.Sec), stat.Mtime.Nsec
-	attr.Ctime, attr.Ctimensec = uint64(stat.Ctime.Sec), stat.Ctime.Nsec
+	timeOf := func(t unix.StatxTimestamp) fsop.Time { return fileTime(uint64(t.Sec), t.Nsec) }
+	attr.Mode, attr.UID, attr.GID, attr.Size = uint32(stat.Mode), stat.Uid, stat.Gid, stat.Size
+	attr.Atime, attr.Mtime, attr.Ctime = timeOf(stat.Atime), timeOf(stat.Mtime), timeOf(stat.Ctime)
 	return attr, err == nil
 }

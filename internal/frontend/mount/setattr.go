@@ -30,12 +30,9 @@ func (ops *writeOps) setattr(r *request, n *node) error {
 		if n.inode.Version > attr.Version {
 			attr.Mode, attr.UID, attr.GID = n.inode.Mode, n.inode.UID, n.inode.GID
 		}
-		if n.confirmed != accessOf(&attr) {
-			n.confirmed = access{}
-		}
 		n.owners = ownerSetOf(attr.UID, n.inode.UID) // the kernel always takes this reply, before the next such call
 		n.mu.Unlock()
-		r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+		ops.replyAttrs(r, n, &attr, current)
 	}
 	return err
 }

@@ -263,7 +263,7 @@ func (s *snapshots) attrTimeout(attr *fsop.Attr) time.Duration {
 }
 
 func (s *snapshots) replyAttr(r *request, attr *fsop.Attr) {
-	out := fuse.AttrOut{Attr: kernelAttr(attr)}
+	out := statelessAttr(attr)
 	out.SetTimeout(s.attrTimeout(attr))
 	r.Reply(fusedev.Bytes(&out))
 }
@@ -282,7 +282,7 @@ func (s *snapshots) replyNode(r *request, found pastInode, mayKeepName bool) err
 }
 
 func (s *snapshots) replyWith(r *request, id fusedev.NodeID, attr *fsop.Attr, mayKeepName bool) {
-	out := generation(0).entry(id, attr)
+	out := generation(0).statelessEntry(id, attr)
 	if out.SetAttrTimeout(s.attrTimeout(attr)); mayKeepName {
 		out.SetEntryTimeout(s.attrTimeout(attr))
 	}

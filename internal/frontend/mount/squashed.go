@@ -9,13 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
-	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // The kernel does not know that a credential squashes root, and lets user and group 0 do all that they could on a disk. The
 // cluster checks changes, and the mount checks what only reads: each step of a path, an open, and an extended attribute.
+
+// RuleRefuseStep keeps a squashed root's walk into a closed folder from taking the names there away from the owner's jobs.
+var RuleRefuseStep = rule.Declare("a squashed root is refused a closed folder before it looks a name up")
 
 // openToAll reports whether a mode gives everybody some permissions.
 func openToAll(attr *fsop.Attr, want uint32) bool {
@@ -67,37 +71,41 @@ func (attrs *attributes) checkSquashedXattr(r *request, n *node, name string) er
 	return nil
 }
 
-// barsLookup checks one step of a path. An error would make the kernel drop the name for everybody, so that getcwd failed
-// in it and the mounts below it were detached. So where the kernel has the inode the look-up is answered, but barred: the
-// caller's next request about that inode is refused instead. That is only for a call which keeps nothing of what it finds.
-func (ops *nameOps) barsLookup(r *request, t *trail, dir *node, found *fsclient.Found) (barred bool, err error) {
-	if ops.client.Facts().SquashRoot && t.isBarredFrom(dir.id) {
-		err = unix.EACCES
-	} else {
-		err = ops.checkSquashed(r, dir, unix.X_OK)
+// checkSquashedStep refuses a walk as it checks the permissions of a folder. The kernel always asks for those of one that is closed
+// to root, and this error costs nobody a name. Only the caller's stack tells that request from one about the folder itself.
+func (ops *nameOps) checkSquashedStep(r *request, dir *node) error {
+	if !ops.client.Facts().SquashRoot || !RuleRefuseStep.Kept() {
+		return nil
 	}
-	known := ops.nodesOf(found.Ino)
-	if !errors.Is(err, unix.EACCES) || known == nil || found.Type == unix.S_IFLNK {
-		return false, err
+	if access, _ := ops.client.CachedAccess(dir.ino); access.Ino != 0 && !squashingBars(r, &access, unix.X_OK) {
+		return nil
 	}
-	if call, err := r.Thread().AwaitCall(r.Context()); err == nil && call.KeepsNoInode() {
-		return true, nil
+	if _, err := r.Thread().AwaitCall(r.Context()); err != nil || stageOf(r) != thread.Walking {
+		return nil //nolint:nilerr // The look-up that follows is checked.
 	}
-	if found.Type == unix.S_IFDIR {
-		time.AfterFunc(regainNameAfter, func() { ops.regainName(known[0]) })
+	return ops.checkSquashed(r, dir, unix.X_OK)
+}
+
+// checkSquashedLookup refuses whoever has come past that. The kernel then drops the name for everybody, and detaches the mounts below it.
+func (ops *nameOps) checkSquashedLookup(r *request, dir *node, found *fsclient.Found) error {
+	err := ops.checkSquashed(r, dir, unix.X_OK)
+	if known := ops.nodesOf(found.Ino); errors.Is(err, unix.EACCES) && known != nil && found.Type == unix.S_IFDIR {
+		ops.regainName(known[0])
 	}
-	return false, err
+	return err
 }
 
 // regainNameAfter lets a refused caller drop the name first. If that is late, the next walk brings the name back.
 const regainNameAfter = 20 * time.Millisecond
 
-// regainName has the mount look a directory up again, so that getcwd works in it.
+// regainName has the mount look a directory up again once a refused caller has dropped its name, so that getcwd works in it.
 func (ops *nameOps) regainName(n *node) {
-	ops.mu.Lock()
-	defer ops.mu.Unlock()
-	n.unwalked = true
-	ops.followLocked(n)
+	time.AfterFunc(regainNameAfter, func() {
+		ops.mu.Lock()
+		defer ops.mu.Unlock()
+		n.unwalked = true
+		ops.followLocked(n)
+	})
 }
 
 // checkSquashedLink refuses root a link to a file that Linux would not let nobody make (may_linkat in fs/namei.c).
@@ -109,20 +117,4 @@ func (ops *nameOps) checkSquashedLink(r *request, n *node) error {
 		return err
 	}
 	return unix.EPERM
-}
-
-// followsDeniedLookup reports whether a request follows a barred look-up of its inode.
-func (ops *nameOps) followsDeniedLookup(r *request) bool {
-	switch r.Op() {
-	case fusedev.Getattr, fusedev.Setattr, fusedev.Open, fusedev.Opendir, fusedev.Getxattr, fusedev.Listxattr, fusedev.Setxattr, fusedev.Removexattr:
-		return ops.client.Facts().SquashRoot && ops.trailOf(r.Thread()).isBarredFrom(r.Node())
-	default:
-		return false
-	}
-}
-
-func (t *trail) isBarredFrom(id fusedev.NodeID) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.last.barred && t.last.id == id
 }

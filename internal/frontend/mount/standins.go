@@ -217,7 +217,7 @@ func (ops *nameOps) answerStandIn(r *request) error {
 			return err
 		}
 		if inode.Type() != unix.S_IFIFO { // the kernel would go on to open a pipe of its own
-			r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&inode.Attr)}))
+			r.Reply(fusedev.Bytes(new(statelessAttr(&inode.Attr))))
 			return nil
 		}
 	case fusedev.Setattr:

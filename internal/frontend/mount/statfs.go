@@ -65,13 +65,13 @@ func isCutOffUtility(client *fsclient.Client, r *request) bool {
 
 // answerCutOffUtility answers such a GETATTR. The kernel discards the reply, and shows the attributes that it has.
 func answerCutOffUtility(ops *nameOps, r *request, root *node) bool {
-	if !isCutOffUtility(ops.client, r) || ops.conn.DropAttr(root.id) != nil {
+	if !isCutOffUtility(ops.client, r) {
 		return false
 	} else if !root.gate.isOpenAt(edition{}) && stageOf(r) == thread.Walking && ops.awaitGate(r, root, edition{}) != nil {
 		return false
 	}
 	attr := root.lastAttr()
 	attr.Mode |= unix.S_IFDIR
-	r.Reply(fusedev.Bytes(&fuse.AttrOut{Attr: kernelAttr(&attr)}))
+	ops.replyAttrs(r, root, &attr, unwanted)
 	return true
 }

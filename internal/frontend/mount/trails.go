@@ -21,7 +21,6 @@ type sighting struct {
 	name   string // empty if only a predecessor knew it
 	id     fusedev.NodeID
 	serial uint64
-	barred bool // a squashed root was not to pass the directory
 }
 
 // mayBeInUse is false once the directory's lock has been seen in other hands: no rename then holds this answer.
@@ -49,6 +48,7 @@ type trail struct {
 	last    sighting
 	earlier sighting // of the name before, since the kernel looks a name up twice in a row if it has changed
 	repeats bool     // its call may have had the one ESTALE that the kernel hides
+	asks    *node    // whose attributes its call must ask for next, or nil
 	moving  move     // that its last look-up left the kernel to make
 	bounce  bounce
 	spared  spared
@@ -124,8 +124,8 @@ func (t *trail) save() {
 }
 
 // saw comes before the reply to a look-up. What an unseen caller is told is kept with the node.
-func (ns *names) saw(t *trail, at place, id fusedev.NodeID, barred bool) {
-	seen := sighting{at.slot(), at.name, id, ns.sightings.Add(1), barred}
+func (ns *names) saw(t *trail, at place, id fusedev.NodeID) {
+	seen := sighting{at.slot(), at.name, id, ns.sightings.Add(1)}
 	if t.caller == 0 {
 		t.mu.Lock()
 		t.anyLast = seen
@@ -162,12 +162,15 @@ func (t *trail) told() {
 }
 
 // awaitFinders returns once each thread whose last look-up found a node has been seen to run after the reply.
-func (ns *names) awaitFinders(n *node) {
+func (ns *names) awaitFinders(n *node) { ns.awaitTold(func(s sighting) bool { return s.id == n.id }) }
+
+// awaitTold is the same for the look-ups that pick chooses.
+func (ns *names) awaitTold(pick func(sighting) bool) {
 	for _, known := range ns.trails.Range {
 		t, _ := known.(*trail)
 		for hasRun := t.caller.Watch(); ns.ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			t.mu.Lock()
-			found, untold := t.last.id == n.id && t.caller.IsVisible(), t.untold
+			found, untold := pick(t.last) && t.caller.IsVisible(), t.untold
 			t.mu.Unlock()
 			if !found || !untold && hasRun() {
 				break
@@ -338,10 +341,24 @@ func (t *trail) leaveMove(m move) {
 	t.moving = m
 }
 
+// awaitQuestion keeps timeouts from a node's attributes until the thread's next request, however late that comes, or its end.
+func (t *trail) awaitQuestion(n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.asks == nil { // Each look-up has begun with takeMove.
+		t.asks = n
+		n.expectQuestions(1)
+	}
+}
+
+// takeMove is for each sign that the thread has acted on its last reply.
 func (t *trail) takeMove() (m move) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.started()
+	if t.started(); t.asks != nil {
+		t.asks.expectQuestions(-1)
+		t.asks = nil
+	}
 	m, t.moving = t.moving, move{}
 	return m
 }

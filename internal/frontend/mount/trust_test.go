@@ -11,6 +11,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
@@ -23,8 +24,10 @@ func (f folder) mountedAs(id creds.Identity) folder {
 }
 
 // issue returns the file of a new credential.
-func issue(t testing.TB, id creds.Identity) string {
-	authority, err := creds.LoadAuthority(cluster.Keyring().Authority())
+func issue(t testing.TB, id creds.Identity) string { return issueBy(t, cluster, id) }
+
+func issueBy(t testing.TB, of *devcluster.Cluster, id creds.Identity) string {
+	authority, err := creds.LoadAuthority(of.Keyring().Authority())
 	must(t, err)
 	credential, err := authority.Issue(id)
 	must(t, err)

@@ -24,6 +24,8 @@ var RuleVouch = rule.Declare("only the mount's own thread gets a timeout on a fo
 const (
 	// mostHeld bounds the folders that the voucher has open.
 	mostHeld = 4096
+	// spareDescriptors stay free in its table, for the runtime's, the root and the one that ends a name.
+	spareDescriptors = 32
 	// heldFor is how long it keeps one that is no longer used. Each is noted as used once a sweep at most.
 	heldFor = 3 * sweepEvery
 	// voucherPatience is how long a request waits for the voucher before it goes on without a timeout.
@@ -143,27 +145,38 @@ func (v *voucher) openRoot() (err error) {
 	return nil
 }
 
-func (v *voucher) descriptorOf(dir *node) (fd int, held bool, others int) {
+func (v *voucher) descriptorOf(dir *node) (fd int, held bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	fd, held = v.held[dir]
-	return fd, held, len(v.held)
+	return fd, held
+}
+
+// isFull reads the limit each time, since prlimit can change it.
+func (v *voucher) isFull() bool {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It cannot fail.
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.held) >= mostHeld || uint64(len(v.held)+spareDescriptors) >= limit.Cur
 }
 
 func (v *voucher) holds(dir *node) bool {
-	_, held, _ := v.descriptorOf(dir)
+	_, held := v.descriptorOf(dir)
 	return held
 }
 
 // vouch holds a folder that the kernel has, and reports whether it does. Unless answer is nil, it then asks for the folder's
 // attributes, as sync tells statx. The kernel takes that reply for newer than those to earlier requests, so it discards their attributes.
 func (v *voucher) vouch(dir *node, sync int, answer func(*request)) bool {
-	if _, held, others := v.descriptorOf(dir); held && answer == nil || !held && others >= mostHeld {
+	if held := v.holds(dir); held && answer == nil || !held && v.isFull() {
 		return held
 	}
 	return v.do(time.After(voucherPatience), func() {
-		fd, held, _ := v.descriptorOf(dir)
-		if !held {
+		fd, held := v.descriptorOf(dir)
+		if !held && v.isFull() { // Many calls may have queued.
+			return
+		} else if !held {
 			var err error
 			if fd, err = v.open(dir); err != nil {
 				return
@@ -173,12 +186,16 @@ func (v *voucher) vouch(dir *node, sync int, answer func(*request)) bool {
 			v.mu.Unlock()
 		}
 		if answer != nil {
+			beforeVouching(dir)
 			v.answers.Store(&vouchedReply{dir, answer})
 			defer v.answers.Store(nil)
 			_, _ = v.sizeOf(fd, sync) // The next request tries again.
 		}
 	}) && v.holds(dir)
 }
+
+// beforeVouching lets a test make the voucher late.
+var beforeVouching = func(*node) {}
 
 // answer reports whether a GETATTR was the voucher's.
 func (v *voucher) answer(r *request, dir *node) bool {

@@ -44,6 +44,13 @@ func (c *Conn) ExpiresNames() bool {
 	return c.inbox.shared.minor.Load() >= expiringMinor || c.inbox.shared.flags.Load()&fuse.CAP_HAS_EXPIRE_ONLY != 0
 }
 
+// AsksByWalksName reports whether the check of an entry names it as the walk does, as from Linux 6.14 on. Before, it has the name
+// that the entry has when the request is read.
+func (c *Conn) AsksByWalksName() bool {
+	const minorOf614 = 42
+	return c.inbox.shared.minor.Load() >= minorOf614
+}
+
 func (c *Conn) invalidateName(dir NodeID, name string, flags uint32) error {
 	message := fuse.NotifyInvalEntryOut{Parent: c.kernelsID(dir), NameLen: uint32(len(name)), Flags: flags}
 	return c.notify(fuse.NOTIFY_INVAL_ENTRY, Bytes(&message), append([]byte(name), 0))

@@ -10,6 +10,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/base/rule"
 )
 
 // The kernel gives the root of every FUSE file system the same file handle. So a mount whose root needs a handle of its own is
@@ -20,6 +22,9 @@ const (
 	// outerRoot is what this package calls the kernel's own root then. No node has this id.
 	outerRoot NodeID = 0
 )
+
+// RuleDiscardOutdated keeps a folder's old mode from coming back, and a made-up one from coming at all.
+var RuleDiscardOutdated = rule.Declare("the kernel discards attributes that were not current during their request")
 
 // Top is the node as which the kernel knows the mount's root. The zero value stands for the kernel's own root.
 type Top struct {
@@ -78,6 +83,9 @@ func (c *Conn) answerOuter(r *Request) bool {
 	case r.Op() == Getxattr:
 		r.Fail(unix.ENODATA)
 	case isLookupOfTop(r):
+		if RuleDiscardOutdated.Kept() {
+			_ = c.DropAttr(RootID) // These attributes are made up. If the kernel lacks the top, it asks before it uses them.
+		}
 		r.ReplyEntry(fuse.EntryOut{NodeId: uint64(RootID), EntryValid: forever, Attr: fuse.Attr{Ino: c.rootIno, Mode: unix.S_IFDIR, Nlink: 1}})
 	default:
 		r.Fail(unix.ESTALE)

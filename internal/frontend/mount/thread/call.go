@@ -225,18 +225,6 @@ func (id ID) SleepsInRead() bool {
 	return err == nil && call.number == unix.SYS_READ
 }
 
-// KeepsNoInode reports whether the call is known to ask about each inode that its path leads to, or to send a change that
-// names it. A link and an open with O_PATH do neither.
-func (c Call) KeepsNoInode() bool {
-	switch c.number {
-	case unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_EXECVE, unix.SYS_UNLINKAT:
-		return true
-	case unix.SYS_OPENAT:
-		return c.args[2]&unix.O_PATH == 0
-	}
-	return c.Renames() || slices.Contains(oldKeeplessCalls, c.number)
-}
-
 // AsksAccess returns the permissions about which the call asks, if it is one of the forms of access or of chdir.
 func (c Call) AsksAccess() (want uint32) {
 	var mode uint64

@@ -25,8 +25,6 @@ const narrowOpenByHandle = 342
 // narrowPreadOffset is the argument at which the two halves of the offset of a 32-bit pread or pwrite begin.
 const narrowPreadOffset = 3
 
-var oldKeeplessCalls = []uint64{unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_UNLINK, unix.SYS_RMDIR, unix.SYS_MKDIR, unix.SYS_READLINK}
-
 var oldAccessCalls = []uint64{unix.SYS_ACCESS}
 
 var oldDescriptorCalls = []uint64{unix.SYS_FUTIMESAT}

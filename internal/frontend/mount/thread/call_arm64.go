@@ -21,7 +21,7 @@ const narrowOpenByHandle = 371
 // narrowPreadOffset is the argument at which the two halves of the offset of a 32-bit pread or pwrite begin.
 const narrowPreadOffset = 4
 
-var oldKeeplessCalls, oldAccessCalls []uint64
+var oldAccessCalls []uint64
 
 var oldDescriptorCalls []uint64
 

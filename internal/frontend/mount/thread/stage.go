@@ -46,6 +46,24 @@ func (id ID) Stage() Stage {
 	return StageUnknown
 }
 
+// ChecksEntry reports whether a thread that is asleep in a look-up is checking an entry that the kernel has. The kernel
+// answers any error of that with a fresh look-up.
+func (id ID) ChecksEntry() bool {
+	var buf [2048]byte
+	return bytes.Contains(stacks.whole(id, buf[:]), []byte(" fuse_dentry_revalidate"))
+}
+
+// WaitsToLookUp reports whether a thread is asleep at a step of its walk, but not in FUSE. It has then found no entry that it may
+// use, and waits for the folder's lock or for another look-up of the name.
+func (id ID) WaitsToLookUp() bool {
+	if _, err := id.WaitingCall(); err != nil {
+		return false
+	}
+	var buf [2048]byte
+	stack := stacks.whole(id, buf[:])
+	return !bytes.Contains(stack, []byte("fuse_")) && (bytes.Contains(stack, []byte("lookup_slow")) || bytes.Contains(stack, []byte(" walk_component")))
+}
+
 // NameUse is what a thread that checks a folder's attributes will do with the names in it.
 type NameUse int
 
