@@ -77,8 +77,18 @@ type sendWindow struct {
 	times          []time.Duration // They are those of the changes that began in this round.
 }
 
+type withoutTurnKey struct{}
+
+// withoutTurn is for a change that has had a turn, and will mostly wait for something that loads no journal.
+func withoutTurn(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutTurnKey{}, true)
+}
+
 // enter waits for a turn. Call leave when the change is over.
 func (w *sendWindow) enter(ctx context.Context, c clock.Clock) (leave func(), _ error) {
+	if ctx.Value(withoutTurnKey{}) != nil {
+		return func() {}, nil
+	}
 	if err := acquire(ctx, w.next); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (c *Client) Clone(ctx context.Context, user fsop.User, op fsop.Clone) (fsop
 // CloneVersion is Clone, and also returns the DataVersion of the source that it has cloned.
 func (c *Client) CloneVersion(ctx context.Context, user fsop.User, op fsop.Clone) (fsop.Attr, ident.Pos, error) {
 	for range cloneTries {
-		result, err := c.change(ctx, &fsop.Change{User: user, Clone: &op}, nil)
+		result, err := c.cloneBatch(ctx, user, op, 0)
 		if err != nil || result.Attr.Nlink > 0 {
 			return result.Attr, result.Token, err
 		}
@@ -37,12 +37,26 @@ func (c *Client) CloneVersion(ctx context.Context, user fsop.User, op fsop.Clone
 	return fsop.Attr{}, 0, syscall.EBUSY
 }
 
+// cloneBatch makes one Clone. In the background a change needs a turn, and there may be only one. So one that must wait for the
+// bucket is sent again without a turn, and a tree's files share their flushes.
+func (c *Client) cloneBatch(ctx context.Context, user fsop.User, op fsop.Clone, began ident.Pos) (fsop.Result, error) {
+	if c.Bulk(0).GivesWay() {
+		prompt := op
+		prompt.Promptly = true
+		if result, err := c.change(ctx, &fsop.Change{User: user, Clone: &prompt, Began: began}, nil); !errors.Is(err, fsop.AwaitsFlush) {
+			return result, err
+		}
+		ctx = withoutTurn(ctx)
+	}
+	return c.change(ctx, &fsop.Change{User: user, Clone: &op, Began: began}, nil)
+}
+
 // finishClone fills and names a clone that was begun without a name.
 func (c *Client) finishClone(ctx context.Context, user fsop.User, op fsop.Clone, result fsop.Result) (_ fsop.Attr, err error) {
 	defer c.Open(result.Attr.Ino).Close() // That keeps it from being purged.
 	began := result.Attr.Version
 	for op.Into, op.Version = result.Attr.Ino, result.Token; result.Attr.Size < result.Offset; {
-		if result, err = c.change(ctx, &fsop.Change{User: user, Clone: &op, Began: began}, nil); err != nil {
+		if result, err = c.cloneBatch(ctx, user, op, began); err != nil {
 			return fsop.Attr{}, err
 		}
 	}

@@ -732,8 +732,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Clone) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Snapshot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Snapshot")
@@ -760,6 +760,7 @@ func (z *Clone) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	o = msgp.AppendBool(o, z.Promptly)
 	return
 }
 
@@ -820,6 +821,14 @@ func (z *Clone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Promptly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Promptly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -834,7 +843,7 @@ func (z *Clone) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Clone) Msgsize() (s int) {
-	s = 1 + z.Snapshot.Msgsize() + z.From.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Into.Msgsize() + z.Version.Msgsize()
+	s = 1 + z.Snapshot.Msgsize() + z.From.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Into.Msgsize() + z.Version.Msgsize() + msgp.BoolSize
 	return
 }
 

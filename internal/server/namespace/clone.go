@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -58,7 +59,9 @@ func (t *Txn) clone(req *Request) (fsop.Result, error) {
 	for i := 0; err == nil && i < len(chunks); i++ {
 		err = t.cloneChunk(&from, &node, chunks[i])
 	}
-	if err != nil {
+	if _, unflushed := errors.AsType[*UnflushedError](err); unflushed && req.Clone.Promptly {
+		return fsop.Result{}, fsop.AwaitsFlush
+	} else if err != nil {
 		return fsop.Result{}, err
 	}
 	if mark != nil && size == from.Size {
