@@ -138,7 +138,7 @@ func (c *Client) SetRevoked(serials []uint64) {
 	c.mu.Lock()
 	c.revoked = serials
 	for _, conn := range c.conns {
-		if conn.serial != 0 && slices.Contains(serials, conn.serial) {
+		if conn.server.Serial != 0 && slices.Contains(serials, conn.server.Serial) {
 			refused = append(refused, conn)
 		}
 	}
@@ -155,7 +155,7 @@ func (c *Client) trust(conn *clientConn, server creds.Identity) error {
 	if slices.Contains(c.revoked, server.Serial) {
 		return errServerRevoked
 	}
-	conn.serial = server.Serial
+	conn.server = server
 	return nil
 }
 
@@ -174,6 +174,12 @@ func (c *Client) call(ctx context.Context, to endpoint, method callKind, request
 		conn, err := c.connection(ctx, to)
 		if trace.Mark(calltrace.Connect); err != nil {
 			return incoming{}, unsentError{err}
+		}
+		if c.ofSiteCaches { // A node's credential never expires.
+			if err := c.checkServer(conn.server); err != nil {
+				_ = conn.close(err)
+				return incoming{}, unsentError{err}
+			}
 		}
 		if reply, err := conn.call(ctx, method, request, into); !errors.Is(err, errIdle) {
 			return reply, err

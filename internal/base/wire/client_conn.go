@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
@@ -19,8 +20,8 @@ const spareCallsLimit = 32
 type clientConn struct {
 	link
 	addr     string
-	serial   uint64      // of the server's credential, once shown; guarded by Client.mu
-	version  level.Level // zero until the server has greeted; guarded by Client.mu
+	server   creds.Identity // once shown; guarded by Client.mu until the greeting is over
+	version  level.Level    // zero until the server has greeted; guarded by Client.mu
 	clock    clock.Clock
 	onNotice func(message []byte) // may be nil
 	// offset is the server's clock, less the slowest of this one, when it was last heard.

@@ -37,6 +37,9 @@ func (c *Client) checkServer(server creds.Identity) error {
 	case c.ofSiteCaches && server.Project != 0 && server.Project != c.identity.Project:
 		return foreignPeerError{Errorf(Denied, "its credential %q is for one project, and this client's is not for the same", server.Name)}
 	}
+	if expired := CheckExpiry(server, c.clock.Wall()); expired != nil {
+		return foreignPeerError{expired}
+	}
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -406,6 +407,28 @@ func TestARevokedCredentialIsShutOutEvenOfACacheThatIsCutOff(t *testing.T) {
 			return !o.gets(c, "cache", req)
 		})
 	}
+}
+
+func TestNobodyAsksACacheWhoseCredentialHasExpired(t *testing.T) {
+	t.Parallel()
+	inOffice(t, func(o office) {
+		req := o.request(o.write(ident.Root, "texture", 10_000))
+		credential := must(o.cluster.Issue(creds.Identity{Name: "cache", Role: creds.ReadOnly, Expires: time.Now().Add(time.Minute).Unix()}))
+		server, connected := o.serveAs(credential, "cache", o.TempDir()), o.caller(o.cluster.Credential(creds.Client), true)
+		for time.Until(time.Unix(credential.Identity().Expires, 0)) > time.Second {
+			if !o.gets(connected, "cache", req) {
+				o.Fatal("the cache does not work at first")
+			}
+			time.Sleep(time.Second)
+		}
+		time.Sleep(2 * time.Second)
+		before := server.Stats()
+		for _, c := range []*wire.Client{connected, o.caller(o.cluster.Credential(creds.Client), true)} {
+			if _, _, err := cache.SiteRead.Call(o.ctx, c, addrOf("cache"), req); err == nil || !strings.Contains(err.Error(), "expired") || server.Stats().Refusals != before.Refusals {
+				o.Errorf("the read gives %v, and the cache has %+v", err, server.Stats())
+			}
+		}
+	})
 }
 
 func TestAnEvictedClientIsShutOut(t *testing.T) {
