@@ -84,7 +84,7 @@ func csiMountFlags(target reach, given []string) ([]string, error) {
 	} else if flags.NArg() > 0 {
 		return nil, fmt.Errorf("unexpected argument %q among the flags for the mounts", flags.Arg(0))
 	}
-	for _, own := range []string{"credential", "addr", "dir", "detach", "allow-other", "mark-replaced", protectFlag} {
+	for _, own := range []string{"credential", "addr", "dir", "detach", "allow-other", "mark-replaced", "for-containers", "read-only", protectFlag} {
 		if flags.Changed(own) {
 			return nil, fmt.Errorf("the driver sets the mounts' --%s", own)
 		}

@@ -110,6 +110,11 @@ Under systemd, root's --detach runs the mount as a service of its own, which als
 	flags.BoolVar(&keepTrying, "keep-trying", false, "if no node answers within --timeout, mount all the same, and have calls wait for the cluster; the default for a folder in /etc/fstab")
 	flags.BoolVar(&protect, protectFlag, true, "make the local folder immutable, as chattr +i does, so that no job writes to it while the tree is not mounted; without root, or in a temporary folder unless this flag is given, only take its write permission away")
 	flags.BoolVar(&o.NoExec, "noexec", false, "refuse to run programs from the tree")
+	// --for-containers is off because tar and cp then copy no set-id bits or devices. Turn it on where folders are bound into containers.
+	// See journal/bugs/E201-a-volumes-limits-bind-nothing.md.
+	flags.BoolVar(&o.Confined, "for-containers", false, "make nosuid, nodev and --noexec hold even in containers, whose runtimes clear them: files then show no set-id bits or capabilities, and devices no number")
+	flags.BoolVar(&o.Client.ReadOnly, "read-only", false, "refuse changes, even if the credential allows them")
+	flags.Lookup("read-only").Hidden = true
 	flags.StringVar(&o.Source, "source", "", "the `name` that the table of mounts shows")
 	flags.Lookup("source").Hidden = true
 	flags.StringVar(&o.MarkReplaced, "mark-replaced", "", "the `file` to make before the credential is replaced")

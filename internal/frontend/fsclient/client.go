@@ -51,6 +51,8 @@ type Options struct {
 	Random     *rand.Rand // safe for concurrent use
 	CacheBytes int64      // bounds cached file data, 512 MiB if zero; metadata may take a quarter as much again
 	DiskCache  diskcache.Options
+	// ReadOnly refuses changes, even if the credential allows them.
+	ReadOnly bool
 	// Via has the addresses of site caches, through which file data is read.
 	Via      []string
 	Observer Observer
@@ -175,7 +177,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		clock: cmp.Or[clock.Clock](opts.Clock, clock.System{}),
 		log:   cmp.Or(opts.Log, slog.New(slog.DiscardHandler)),
 		facts: Facts{
-			ReadOnly:   opts.Credential.Identity().Role == creds.ReadOnly,
+			ReadOnly:   opts.ReadOnly || opts.Credential.Identity().Role == creds.ReadOnly,
 			SquashRoot: opts.Credential.Identity().SquashRoot,
 			Root:       opts.Credential.Identity().Root(),
 			Cluster:    opts.Credential.Cluster(),
@@ -305,7 +307,7 @@ func (c *Client) begin() (open bool) {
 
 // Facts is what statfs shows, and what the credential allows.
 type Facts struct {
-	ReadOnly   bool      // the credential allows no changes
+	ReadOnly   bool      // the credential or the options allow no changes
 	SquashRoot bool      // owners take user and group 0 for nobody
 	Capacity   uint64    // in bytes, all free: nominal, since a bucket has no end
 	Root       ident.Ino // of the tree, or of the one project that the credential reaches

@@ -141,7 +141,7 @@ func (attrs *attributes) pushAccess(ctx context.Context, n *node, attr *fsop.Att
 		if n.mu.Lock(); err != nil {
 			return false, err
 		}
-		if uint32(stat.Mode) == now.Mode && thread.ShowsUID(stat.Uid, now.UID) && thread.ShowsGID(stat.Gid, now.GID) &&
+		if uint32(stat.Mode) == attrs.conn.KernelsMode(now.Mode) && thread.ShowsUID(stat.Uid, now.UID) && thread.ShowsGID(stat.Gid, now.GID) &&
 			(stat.Nlink > 0 || now.Nlink == 0 || n.unlinking.Load() > 0) {
 			if n.mayLackLinks = false; !p.overtaken {
 				n.confirmed = p.access

@@ -40,7 +40,7 @@ type party struct {
 
 func (p *party) lacksLease() bool { return len(p.members) > 0 && p.lease.Until() == 0 }
 
-func (h *handle) runs() bool { return h.flags&openedToRun != 0 }
+func (h *handle) runs() bool { return h.flags&fusedev.OpenedToRun != 0 }
 
 // party returns nil for a handle that is on neither side.
 func (h *handle) party() *party {

@@ -121,6 +121,7 @@ func replyXattrs(r *request, client *fsclient.Client, xattrs []fsop.Xattr) error
 	for _, xattr := range xattrs {
 		switch {
 		case strings.HasPrefix(xattr.Name, "trusted.") && (client.Facts().SquashRoot || lists && r.Uid != 0):
+		case xattr.Name == capabilityXattr && r.IsConfined():
 		case lists:
 			names = append(append(names, xattr.Name...), 0)
 		case string(rest) == xattr.Name+"\x00":

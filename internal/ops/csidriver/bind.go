@@ -20,6 +20,7 @@ import (
 
 var (
 	errOtherMount = errors.New("the target has another mount")
+	errRefused    = fmt.Errorf("%w: the credential has expired or has been revoked, or this host is evicted", unix.EACCES)
 	errNoFolder   = errors.New("the tree has no such folder")
 )
 
@@ -27,7 +28,7 @@ var (
 func confirm(tree string) error {
 	switch err := mount.ConfirmRoot(tree); {
 	case errors.Is(err, unix.EACCES):
-		return fmt.Errorf("%w: the credential has expired or has been revoked, or this host is evicted", err)
+		return errRefused
 	case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ESTALE):
 		return fmt.Errorf("%w: the credential's project has been removed", errNoFolder)
 	case err != nil:

@@ -1,6 +1,6 @@
 // Package csidriver is a node service of the Container Storage Interface, through which Kubernetes gives pods a folder of the tree.
 //
-// The driver serves no file. It starts an ordinary detached mount for each credential, and binds folders of that where the
+// The driver serves no file. It starts an ordinary detached mount for each credential and set of limits, and binds folders of that where the
 // kubelet asks. All that it knows is in the host's table of mounts and in its state folder, so it may be killed at any
 // moment. See journal/kubernetes.md.
 package csidriver
@@ -142,10 +142,7 @@ func (d *driver) NodePublishVolume(ctx context.Context, request *csi.NodePublish
 	if bound, err := d.targets.isBound(v); bound || err != nil {
 		return &csi.NodePublishVolumeResponse{}, withCode(err)
 	}
-	err = d.mounts.use(ctx, v.credential, func(tree string) error {
-		if err := confirm(tree); err != nil {
-			return err
-		}
+	err = d.mounts.use(ctx, v.credential, v.limits, func(tree string) error {
 		folder, err := detachedBind(tree, v.folder, v.limits)
 		if err != nil {
 			return err

@@ -50,11 +50,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func (f *farm) shoal(args ...string) {
+func (f *farm) shoal(args ...string) string {
 	f.Helper()
-	if out, err := exec.Command(devtest.Binary(f), append(args, "--dir", f.cluster.Dir())...).CombinedOutput(); err != nil {
+	out, err := exec.Command(devtest.Binary(f), append(args, "--dir", f.cluster.Dir())...).CombinedOutput()
+	if err != nil {
 		f.Fatalf("shoal %v: %v: %s", args, err, out)
 	}
+	return string(out)
 }
 
 // issue returns the text and the file of a new credential.

@@ -2,6 +2,7 @@ package csidriver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -40,7 +41,10 @@ var sharedMountPath = regexp.MustCompile(`/mounts/[0-9a-f]{32}/` + treeName + `$
 // IsSharedMount reports whether a mount point is one in a driver's state folder.
 func IsSharedMount(dir string) bool { return sharedMountPath.MatchString(dir) }
 
-var errNotMounted = errors.New("the tree was not mounted")
+var (
+	errNotMounted = errors.New("the tree was not mounted")
+	errReplaced   = errors.New("the mount has been given another credential")
+)
 
 // mounts are the host's shared mounts, one for each credential and set of flags.
 type mounts struct {
@@ -105,36 +109,46 @@ func (m *mounts) named(name string) *sharedMount {
 
 // use calls bind with the folder on which a credential's tree is mounted. The mount's name covers the private key, so a
 // copy of somebody's certificate leads to no mount of theirs. It also covers the flags, so new flags reach new pods.
-func (m *mounts) use(ctx context.Context, credential *creds.Credential, bind func(tree string) error) error {
-	s, err := m.takeUnreplaced(ctx, sha256.Sum256(fmt.Appendf(credential.PEM(), "%q", m.MountFlags)))
-	if err != nil {
-		return err
-	}
-	defer s.turn.Release(1)
-	defer func() { s.lastUsed = time.Now() }()
-	if !s.isLive() {
-		if err := m.start(ctx, s, credential); err != nil {
+//
+// The nodes judge each new pod by its own secret. So a mount that has been given another credential only keeps the pods that it
+// has, and so does one that the nodes refuse, since they may have evicted only that client. The next name is then tried.
+func (m *mounts) use(ctx context.Context, credential *creds.Credential, l limits, bind func(tree string) error) error {
+	flags := slices.Concat(m.MountFlags, l.mountFlags()) // The last of two flags counts.
+	var refusal error
+	for digest := sha256.Sum256(fmt.Appendf(credential.PEM(), "%q", flags)); ; digest = sha256.Sum256(digest[:]) {
+		s, err := m.takeTurn(ctx, fmt.Sprintf("%x", digest[:16]))
+		if err != nil {
+			return err
+		}
+		started, err := m.prepare(ctx, s, credential, flags)
+		if err == nil {
+			if err = bind(s.path(treeName)); err == nil {
+				s.lastUsed = time.Now()
+			}
+		}
+		switch s.turn.Release(1); {
+		case errors.Is(err, errReplaced):
+		case errors.Is(err, errRefused) && !started:
+			refusal = err
+		case errors.Is(err, errNotMounted) && refusal != nil:
+			return fmt.Errorf("%w; and %s", refusal, err.Error()) // The refusal decides the code.
+		default:
 			return err
 		}
 	}
-	return bind(s.path(treeName))
 }
 
-// takeUnreplaced takes the turn of a mount that still has the credential of its name, so the nodes judge a new pod by its own
-// secret. A mount that has been given another only keeps the pods that it has.
-func (m *mounts) takeUnreplaced(ctx context.Context, digest [sha256.Size]byte) (*sharedMount, error) {
-	for ; ; digest = sha256.Sum256(digest[:]) {
-		s, err := m.takeTurn(ctx, fmt.Sprintf("%x", digest[:16]))
-		if err != nil {
-			return nil, err
-		} else if _, err = os.Lstat(s.path(replacedName)); errors.Is(err, fs.ErrNotExist) {
-			return s, nil
-		}
-		s.turn.Release(1)
-		if err != nil {
-			return nil, err
+// prepare mounts the tree if need be, and fails unless that mount may take a new pod. It needs the turn.
+func (m *mounts) prepare(ctx context.Context, s *sharedMount, credential *creds.Credential, flags []string) (started bool, _ error) {
+	if _, err := os.Lstat(s.path(replacedName)); !errors.Is(err, fs.ErrNotExist) {
+		return false, cmp.Or(err, errReplaced)
+	}
+	if started = !s.isLive(); started {
+		if err := m.start(ctx, s, credential, flags); err != nil {
+			return false, err
 		}
 	}
+	return started, confirm(s.path(treeName))
 }
 
 func (m *mounts) takeTurn(ctx context.Context, name string) (*sharedMount, error) {
@@ -150,7 +164,7 @@ func (m *mounts) takeTurn(ctx context.Context, name string) (*sharedMount, error
 }
 
 // start mounts the tree, in place of a dead mount if there is one. Under systemd the mount becomes a service of the host.
-func (m *mounts) start(ctx context.Context, s *sharedMount, credential *creds.Credential) error {
+func (m *mounts) start(ctx context.Context, s *sharedMount, credential *creds.Credential, flags []string) error {
 	tree := s.path(treeName)
 	if err := unmount(tree); err != nil {
 		return err
@@ -161,7 +175,7 @@ func (m *mounts) start(ctx context.Context, s *sharedMount, credential *creds.Cr
 	}
 	args := []string{"mount", tree, "--detach", "--credential", s.path(credentialName), "--mark-replaced", s.path(replacedName),
 		"--protect-folder=false"} // No job can reach the bare folder.
-	command := exec.CommandContext(ctx, m.program.path, append(args, m.MountFlags...)...)
+	command := exec.CommandContext(ctx, m.program.path, append(args, flags...)...)
 	command.Cancel = func() error { return command.Process.Signal(unix.SIGTERM) } // It then ends what it has started.
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w (%w): %s", errNotMounted, err, bytes.TrimSpace(output))

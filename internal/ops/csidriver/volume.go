@@ -29,10 +29,22 @@ type volume struct {
 	limits     limits
 }
 
-// limits are the attributes of a bind mount that a volume may ask for.
+// limits are those that a volume may ask for.
 type limits struct{ readOnly, noExec bool }
 
-// attributes also has those that every volume gets, since other machines choose what is in the tree.
+// mountFlags have the file system itself keep to the limits. A container runtime replaces the attributes of its bind mount.
+func (l limits) mountFlags() []string {
+	flags := []string{"--for-containers"}
+	if l.readOnly {
+		flags = append(flags, "--read-only")
+	}
+	if l.noExec {
+		flags = append(flags, "--noexec")
+	}
+	return flags
+}
+
+// attributes are those of the bind mount, by which the table of mounts shows the limits.
 func (l limits) attributes() uint64 {
 	attributes := uint64(unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV)
 	if l.readOnly {

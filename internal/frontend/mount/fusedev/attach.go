@@ -41,6 +41,7 @@ type Options struct {
 	AllowOther  bool
 	ReadOnly    bool
 	NoExec      bool
+	Confined    bool  // make nosuid, nodev and NoExec hold on every bind mount, whatever its flags
 	ACLs        bool  // ask for what ChecksACLs reports
 	MapDirect   bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
 	PassThrough bool  // ask for what PassesThrough reports, which Linux has from 6.9 on

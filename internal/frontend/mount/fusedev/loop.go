@@ -65,6 +65,8 @@ type Conn struct {
 	inbox   *Inbox
 	guard   *guard // nil where the kernel has no AIO
 	left    inheritance
+	// These are as in Options.
+	confined, noExec bool
 	// mayExpire is set below autofs.
 	mayExpire bool
 	way       struct { // in, once dir is none
@@ -91,7 +93,10 @@ type Conn struct {
 }
 
 func newConn(device *os.File, opts Options) *Conn {
-	return &Conn{fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{}}
+	return &Conn{
+		fd: int(device.Fd()), file: device, dir: opts.Dir, mayExpire: mayExpire(opts.Dir), rootIno: opts.RootIno, top: opts.Top,
+		confined: opts.Confined, noExec: opts.NoExec, log: opts.Log, inbox: opts.Inbox, requests: map[*Request]struct{}{},
+	}
 }
 
 // Serve handles requests until the kernel ends the connection. Each is read, handled and answered by one goroutine,
@@ -193,6 +198,8 @@ func (c *Conn) dispatch(r *Request) {
 		if c.ctx.Err() != nil {
 			c.late.note(r)
 			r.Fail(unix.ENOTCONN)
+		} else if r.runsForbidden() {
+			r.Fail(unix.EACCES)
 		} else if !c.answerOuter(r) {
 			c.handler.Handle(r)
 		}

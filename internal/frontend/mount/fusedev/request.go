@@ -193,6 +193,9 @@ func (r *Request) answer(status int32, body []byte) {
 }
 
 func (r *Request) setHeader(status int32, body []byte) {
+	if r.conn.confined && len(body) > 0 {
+		r.confine(body)
+	}
 	r.out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(r.out.OutHeader)) + uint32(len(body)), Status: status, Unique: r.Unique}
 }
 
