@@ -3,7 +3,6 @@ package mount_test
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -122,34 +121,6 @@ func TestNoPieceOfALongWriteLandsBeforeItsRequest(t *testing.T) {
 		t.Errorf("%d bytes have landed after one request", size)
 	}
 	must(t, finish())
-}
-
-// The kernel cuts the writes of a program without large files at 2 GiB less one byte. It splits this vector after 256 parts.
-func TestASplitWriteLandsNothingPastTheLimitOfA32BitProgram(t *testing.T) {
-	const source = `
-static char byte = 'w'; static struct { char *at; int length; } parts[300];
-static int call(int n, int a, int b, int c) { __asm__ volatile("int $0x80" : "+a"(n) : "b"(a), "c"(b), "d"(c) : "memory"); return n; }
-void _start(void) {
-	for (int i = 0; i < 300; i++) parts[i].at = &byte, parts[i].length = 1;
-	int fd = call(5, (int)"frame", 1, 0);
-	call(19, fd, 0x7fffffff - 280, 0);
-	call(1, call(146, fd, (int)parts, 300) != 280, 0, 0);
-}`
-	a, b := twoMounts(t)
-	writer := filepath.Join(t.TempDir(), "writer")
-	build := exec.Command("cc", "-m32", "-static", "-nostdlib", "-fno-pie", "-fno-stack-protector", "-o", writer, "-x", "c", "-")
-	if build.Stdin = strings.NewReader(source); build.Run() != nil {
-		t.Skip("no C compiler builds for i386")
-	}
-	a.write("frame", "")
-	job := exec.Command(writer)
-	job.Dir = b.root
-	if err := job.Run(); errors.Is(err, unix.ENOEXEC) {
-		t.Skip("this kernel runs no 32-bit programs")
-	} else {
-		must(t, err)
-	}
-	wantEqual(t, "the size", a.stat("frame").Size, math.MaxInt32)
 }
 
 // The previous release writes pieces ahead of their requests. Each has another worker's mark as soon as it shows, so one that is

@@ -1,0 +1,75 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
+)
+
+// run32 runs the body of a C function in the folder, as a 32-bit program with no library. It fails unless that returns true.
+func (f folder) run32(body string) error {
+	const frame = `
+static int call(int n, int a, int b, int c) { __asm__ volatile("int $0x80" : "+a"(n) : "b"(a), "c"(b), "d"(c) : "memory"); return n; }
+enum { exit = 1, open = 5, lseek = 19, writev = 146, getdents64 = 220 };
+static int check(void) { %s }
+void _start(void) { call(exit, !check(), 0, 0); }`
+	binary := filepath.Join(f.t.TempDir(), "old")
+	build := exec.Command("cc", "-m32", "-static", "-nostdlib", "-fno-builtin", "-fno-pie", "-fno-stack-protector", "-o", binary, "-x", "c", "-")
+	if build.Stdin = strings.NewReader(fmt.Sprintf(frame, body)); build.Run() != nil {
+		f.t.Skip("no C compiler builds for i386")
+	}
+	job := exec.Command(binary)
+	job.Dir = f.root
+	err := job.Run()
+	if errors.Is(err, unix.ENOEXEC) {
+		f.t.Skip("this kernel runs no 32-bit programs")
+	}
+	return err
+}
+
+// The kernel cuts the writes of a program without large files at 2 GiB less one byte. It splits this vector after 256 parts.
+func TestASplitWriteLandsNothingPastTheLimitOfA32BitProgram(t *testing.T) {
+	a, b := twoMounts(t)
+	a.write("frame", "")
+	must(t, b.run32(`
+		static char byte = 'w'; static struct { char *at; int length; } parts[300];
+		for (int i = 0; i < 300; i++) parts[i].at = &byte, parts[i].length = 1;
+		int fd = call(open, (int)"frame", 1, 0);
+		call(lseek, fd, 0x7fffffff - 280, 0);
+		return call(writev, fd, (int)parts, 300) == 280;`))
+	wantEqual(t, "the size", a.stat("frame").Size, math.MaxInt32)
+}
+
+// Without large files, the C library's readdir fails at an offset of over 31 bits. The test needs a compiler.
+func TestA32BitProgramGetsShortOffsetsInAListing(t *testing.T) {
+	knownbug.OnRequest(t, "F216")
+	a, b := twoMounts(t)
+	a.write("one", "")
+	a.write("two", "")
+	must(t, b.run32(`
+		static char list[4096];
+		int length = call(getdents64, call(open, (int)".", 0, 0), (int)list, sizeof list);
+		for (int at = 0; at < length; at += *(short *)(list + at + 16))
+			if (*(long long *)(list + at + 8) > 0x7fffffff) return 0;
+		return length > 0;`))
+}
+
+// cpio's default format keeps 16 bits of the number, and takes linked files that share those for one file.
+func TestTheFilesOfAFolderDifferInTheLowBitsOfTheirNumbers(t *testing.T) {
+	knownbug.Open(t, "F211", "the count of different numbers")
+	a, b := twoMounts(t)
+	seen := map[uint16]bool{}
+	for i := range 40 {
+		a.write(fmt.Sprint(i), "")
+		seen[uint16(b.stat(fmt.Sprint(i)).Ino)] = true
+	}
+	wantEqual(t, "the count of different numbers", len(seen), 40)
+}
