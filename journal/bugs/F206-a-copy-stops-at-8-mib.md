@@ -11,7 +11,10 @@
 A successor must know how far the copy has come. Each chain after the first leaves alone the receipt of the last piece that was made, and uses the other seven. So the furthest made receipt is always the end, and the shared memory keeps its layout.
 A slowed user is charged after each piece, and a long copy's buffer does not count against the requests that may be read.
 
-**Cost.** The target's lock in the kernel is held for the whole call, as on a disk. `cp` of 96 MiB within a mount made 213 MiB/s (98 to 226), against 153 (132 to 223), in five alternating runs on a machine too busy to tell them apart.
+The kernel holds the target's lock for the whole call, and takes no new mode meanwhile. So in our first version, another worker's `chmod` made each `stat` on the copying mount wait for the copy's end, 5 s in one run.
+The request now answers EOPNOTSUPP in that case, and the kernel copies all again in small pieces.
+
+**Cost.** Other changes of the target on the same mount wait for the call, where ext4 lets them in between pieces. `cp` of 96 MiB within a mount made 213 MiB/s (98 to 226), against 153 (132 to 223), in five alternating runs on a machine too busy to tell them apart.
 If a mount goes back to 0.6.0 in the middle of a copy, that release answers with at most 8 MiB, and its caller copies the rest again.
 
-**Tests.** `mount.TestWhatProgramsInferHoldsOnAMount`, `TestALongCopyOutlivesCrashesAtAnyMoment` and `TestASuccessorCopiesNoPieceAgain`.
+**Tests.** `mount.TestWhatProgramsInferHoldsOnAMount`, `TestALongCopyOutlivesCrashesAtAnyMoment`, `TestALongCopyHoldsUpNoStatAfterAnotherWorkersChmod` and `TestASuccessorCopiesNoPieceAgain`.

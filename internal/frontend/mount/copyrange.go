@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,11 +43,17 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 			return c.written.Attr, err
 		})
 	}
-	if err == nil {
+	if errors.Is(err, errGivesWay) {
+		return unix.EOPNOTSUPP
+	} else if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(c.copied())}))
 	}
 	return err
 }
+
+// errGivesWay leaves a copy to the kernel, which begins again and releases the file's lock after each piece. A short count would
+// cut the copy off. It is an EIO, after which the mount asks for the size anew.
+var errGivesWay = fmt.Errorf("other calls wait for the copy's lock: %w", unix.EIO)
 
 // copier is one request of copy_file_range.
 type copier struct {
@@ -115,7 +123,9 @@ func (c *copier) writeAll(pieces []fsclient.Piece) (err error) {
 		defer c.r.Park()()
 	}
 	for len(pieces) > 0 && err == nil {
-		if err = c.write(pieces); err == nil {
+		if err = c.write(pieces); err == nil && c.holdsUpOthers() {
+			return errGivesWay
+		} else if err == nil {
 			pieces, err = c.read()
 		}
 	}
@@ -123,6 +133,14 @@ func (c *copier) writeAll(pieces []fsclient.Piece) (err error) {
 		return nil
 	}
 	return err
+}
+
+// holdsUpOthers reports whether the copy has far to go, and keeps a new mode or owner from the kernel. Every stat waits for that.
+func (c *copier) holdsUpOthers() bool {
+	n := c.to.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return c.in.Len-c.copied() > chainBytes && n.accessPush != nil && n.accessPush.wantsLock
 }
 
 // write makes as many pieces as it can. A chain may stop early with no error.

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -122,4 +123,31 @@ func TestALongCopyOutlivesCrashesAtAnyMoment(t *testing.T) {
 	wantEqual(t, "the count", copied, len(text))
 	a.wantContent("to", string(text))
 	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
+}
+
+// The kernel takes no new mode while a copy extends the file, and stat waits for that. A try is repeated if the copy wins the race.
+func TestALongCopyHoldsUpNoStatAfterAnotherWorkersChmod(t *testing.T) {
+	a, b := twoMounts(t)
+	text := randomText(1, 48*fusedev.MaxIO)
+	a.write("from", text)
+	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
+	eventually(t, "a stat returns in the middle of a copy", func() bool {
+		must(t, errors.Join(to.Truncate(0), to.Chmod(0o644)))
+		var copier errgroup.Group
+		var copied int
+		copier.Go(func() (err error) {
+			defer blockSignals()()
+			copied, err = unix.CopyFileRange(int(from.Fd()), new(int64), int(to.Fd()), new(int64), len(text), 0)
+			return err
+		})
+		eventually(t, "a piece is made", func() bool { return a.stat("to").Size > 0 })
+		must(t, os.Chmod(a.path("to"), 0o600))
+		wantEqual(t, "the mode", b.stat("to").Mode&0o777, 0o600)
+		early := a.stat("to").Size < int64(len(text))
+		must(t, copier.Wait())
+		wantEqual(t, "the count", copied, len(text))
+		wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
+		a.wantContent("to", text)
+		return early
+	})
 }

@@ -162,7 +162,7 @@ var inferences = map[string]func(t *testing.T, a, b folder){
 	},
 	// Java's transferTo and many C programs make one call, and do not look at its count.
 	"no call on a regular file is short before its end": func(t *testing.T, a, b folder) {
-		blockSignals(t)
+		defer blockSignals()()
 		text := []byte(randomText(1, 20<<20+1))
 		a.write("from", string(text))
 		from, parts := int(a.open("from", os.O_RDONLY).Fd()), slices.Collect(slices.Chunk(text, 30_001))
@@ -183,7 +183,7 @@ var inferences = map[string]func(t *testing.T, a, b folder){
 	},
 	// That is how a file's parts are moved up or doubled.
 	"a copy within one file is whole": func(t *testing.T, a, b folder) {
-		blockSignals(t)
+		defer blockSignals()()
 		text := randomText(1, 10<<20)
 		a.write("file", text)
 		fd := int(a.open("file", os.O_RDWR).Fd())
@@ -248,15 +248,15 @@ func oneOfEachType(f folder) map[string]uint32 {
 }
 
 // blockSignals is for calls that the kernel cuts short on any disk when a signal comes, as those of children and of Go's scheduler do.
-func blockSignals(t *testing.T) {
+func blockSignals() (unblock func()) {
 	runtime.LockOSThread()
 	var usual, before unix.Sigset_t
 	usual.Val[0] = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1)
-	must(t, unix.PthreadSigmask(unix.SIG_BLOCK, &usual, &before))
-	t.Cleanup(func() {
-		must(t, unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil))
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &usual, &before) // The arguments are valid.
+	return func() {
+		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil)
 		runtime.UnlockOSThread()
-	})
+	}
 }
 
 func isExt4(t *testing.T, dir string) bool {
