@@ -285,20 +285,17 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 	}
 	e := ns.gates.expire(dir)
 	var sendBack <-chan time.Time
-	for locked, ended := time.After(lockedAfter), e.ended.Load(); ; {
+	for locked, steps := time.After(lockedAfter), e.steps.Load(); ; {
 		select {
 		case <-e.done:
 			return nil
 		case <-r.Context().Done():
 			return unix.EINTR
 		case <-locked:
-			if before := ended; !e.walks.Load() {
-				if ended = e.ended.Load(); ended > before { // It has the lock, and will soon be over.
-					locked = time.After(lockedAfter)
-					continue
-				}
+			if latest := e.steps.Load(); latest > steps {
+				locked, steps = time.After(lockedAfter), latest
+				continue
 			}
-			e.walks.Store(true)
 			call, err := r.Thread().AwaitCall(r.Context())
 			use := thread.NameUseUnknown
 			if RuleStacks.Kept() {
@@ -307,6 +304,7 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 			if !RulePassHolder.Kept() {
 				continue
 			} else if use == thread.UsesNoName || ns.keepsNoFalseName(r, dir, e) {
+				e.passedAt.Store(int64(leaseClock.Now()))
 				return nil
 			} else if use == thread.NameUseUnknown && (err != nil || call.MayLock()) || ns.isMover(r) {
 				sendBack = time.After(followWait)
@@ -323,6 +321,8 @@ func (ns *names) awaitGate(r *request, dir *node, now edition) error {
 // keepsNoFalseName spares a walk the wait for a slow change that has the folder's lock. A name's look-up may need the bucket, so the
 // end of the expiry ends it.
 func (ns *names) keepsNoFalseName(r *request, dir *node, e *expiry) bool {
+	dir.gate.hold() // The caller may be about to take the lock.
+	defer dir.gate.release()
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	go func() {

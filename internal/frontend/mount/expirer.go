@@ -26,11 +26,19 @@ import (
 // RuleExpireAside keeps a look-up that waits for the bucket from holding up every path through its folder.
 var RuleExpireAside = rule.Declare("an expiry does not queue for a folder's lock behind a request")
 
+const (
+	// drainFor is how long an expiry holds walks at the gate for the lock to come free.
+	drainFor = 4 * lockedAfter
+	// walkFor is how long it then walks, which is a hundred times slower, before it tries that again.
+	walkFor = 100 * time.Millisecond
+)
+
 // expiry ends the timeouts of one folder's absent names.
 type expiry struct {
-	done  chan struct{}
-	ended atomic.Int64 // names, so far
-	walks atomic.Bool  // it sends no more notifications, so callers may go on to take the lock
+	done       chan struct{}
+	steps      atomic.Int64  // rises while it drains the folder or notifies, when walks must stay at the gate
+	passedAt   atomic.Int64  // the clock.Instant at which one last went on all the same
+	walksUntil clock.Instant // belongs to expireAll
 
 	early      sync.Map // has a *droppingWalk for each name that a caller could not wait for
 	earlySoFar atomic.Int32
@@ -45,21 +53,32 @@ func (gs *gates) expireAll(dir *node, e *expiry) bool {
 				return false
 			}
 		}
-		e.ended.Add(1)
 	}
 	return true
 }
 
 func (gs *gates) expireName(dir *node, name string, e *expiry) error {
-	for began := leaseClock.Now(); dir.gate.holders.Load() > 0 && !e.walks.Load(); time.Sleep(pollEvery) {
-		if leaseClock.Now().Sub(began) > lockedAfter {
-			e.walks.Store(true)
-		}
-	}
-	if e.walks.Load() && RuleExpireAside.Kept() && gs.walkToDrop(&droppingWalk{place: place{dir, name}}) {
+	if RuleExpireAside.Kept() && !e.findsLockFree(dir) && gs.walkToDrop(&droppingWalk{place: place{dir, name}}) {
 		return nil
 	}
+	e.steps.Add(1)
 	return gs.conn.ExpireName(dir.id, name)
+}
+
+// findsLockFree also gives a walk that has just passed the gate the time to send its request.
+func (e *expiry) findsLockFree(dir *node) bool {
+	began := leaseClock.Now()
+	for now := began; now >= e.walksUntil; now = leaseClock.Now() {
+		if dir.gate.holders.Load() == 0 && now.Sub(clock.Instant(e.passedAt.Load())) > lockedAfter {
+			return true
+		} else if now.Sub(began) > drainFor {
+			e.walksUntil = now.Add(walkFor)
+		} else {
+			e.steps.Add(1)
+			time.Sleep(pollEvery)
+		}
+	}
+	return false
 }
 
 // droppingWalk is a call of the mount's own that has the kernel drop an absent name.
