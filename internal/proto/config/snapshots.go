@@ -270,7 +270,9 @@ func (s *Snapshots) SetSeries(every time.Duration, keep int) error {
 	case keep == 0:
 		s.Schedule = others
 		for i := range s.Kept {
-			s.Kept[i].KeptFor = slices.DeleteFunc(s.Kept[i].KeptFor, func(period time.Duration) bool { return period == every })
+			if slices.Contains(s.Kept[i].KeptFor, every) { // It leaves the other series too, or the last of those would delete it.
+				s.Kept[i].KeptFor = nil
+			}
 		}
 	case len(others) == len(s.Schedule):
 		s.Schedule = append(s.Schedule, Series{Every: every, Keep: keep})

@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -67,5 +68,20 @@ func TestASnapshotFromTheFutureIsNotRecent(t *testing.T) {
 	}
 	if count := all.CountRecent(time.Hour, now); count != 2 {
 		t.Errorf("%d are recent", count)
+	}
+}
+
+func TestAnEndedSeriesKeepsTheSnapshotsThatItShares(t *testing.T) {
+	const short, long = time.Hour, 24 * time.Hour
+	var all config.Snapshots
+	take := func(number ident.Epoch, series ...time.Duration) error {
+		all.Begin(number)
+		_, err := all.Complete(config.Snapshot{Number: number, Name: fmt.Sprint(number), KeptFor: series})
+		return err
+	}
+	err := errors.Join(all.SetSeries(short, 2), all.SetSeries(long, 30), take(1, short, long), take(2, short),
+		all.SetSeries(long, 0), take(3, short), take(4, short))
+	if err != nil || all.Numbered(1) == nil || all.Numbered(2) != nil || len(all.Kept) != 3 {
+		t.Errorf("the snapshots are %+v: %v", all.Kept, err)
 	}
 }
