@@ -72,3 +72,38 @@ func TestEachRepeatOfAnInterruptedSalvageGivesItsTimeAndItsFiles(t *testing.T) {
 		}
 	})
 }
+
+// Nodes that run between the two salvages replace the watermarks' copy of the list.
+func TestARepeatedSalvageNamesTheSnapshotsThatItGivesUp(t *testing.T) {
+	for _, nodesRan := range []bool{false, true} {
+		t.Run(fmt.Sprint("nodesRan=", nodesRan), func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 93, Shards: 1}, func(w *world) {
+				frame := w.put(ident.Root, "flushed", 1000)
+				w.must(w.Admin().CreateSnapshot(w.ctx, "old", nil))
+				w.must(w.Admin().Flush(w.ctx, nil))
+				w.put(ident.Root, "lost", 1000)
+				w.must(w.Admin().CreateSnapshot(w.ctx, "young", nil))
+				time.Sleep(5 * time.Second) // for the watermarks
+				w.Wipe(simcluster.AllNodes)
+				w.must(w.Bucket.Delete(w.ctx, []string{config.Key}))
+
+				interrupt := func(*salvage.Plan) error { return context.Canceled }
+				if err := w.plan(salvage.Options{Report: interrupt}).Apply(w.ctx); !errors.Is(err, context.Canceled) {
+					w.Fatalf("the first salvage ends with %v", err)
+				}
+				if nodesRan {
+					w.Start(simcluster.AllNodes)
+					time.Sleep(20 * time.Second)
+					w.Wipe(simcluster.AllNodes)
+				}
+				var named []string
+				note := func(plan *salvage.Plan) error { named = plan.SnapshotsGivenUp(); return nil }
+				if w.must(w.plan(salvage.Options{Report: note, Random: ident.SeededRandom(2)}).Apply(w.ctx)); !slices.Equal(named, []string{"young"}) {
+					w.Errorf("the repeat gives up %v", named)
+				}
+				w.startAll()
+				w.expectPast("old", frame, contents("flushed", 1000))
+			})
+		})
+	}
+}

@@ -146,7 +146,7 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 	}
 	c.Policy = config.Policy{Slowings: p.ledger.Slowings, ACLs: p.ledger.ACLs, Audit: p.ledger.Audit}
 	c.Snapshots = p.ledger.Snapshots
-	c.Snapshots.Kept, c.Snapshots.Attempt = nil, 0 // The marks say which snapshots there are, of those that have not been deleted.
+	c.Snapshots.Attempt = 0 // Kept stays until the salvage finishes, for a repeat's report, and so that no dropped range grows over it.
 	if len(p.ledger.Lives) == 0 && !p.wentBack {
 		c.LivesForgotten = epoch
 	}
@@ -158,6 +158,9 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 	}
 	return c
 }
+
+// isForgotten reports whether a shard is still as newConfiguration made it.
+func isForgotten(s config.Shard) bool { return len(s.Segments) == 1 && s.Segments[0].Owner == 0 }
 
 func (p *Plan) replaceConfiguration(ctx context.Context) error {
 	last := p.ledger.Epoch

@@ -60,11 +60,8 @@ func (p *Plan) SnapshotsGivenUp() (names []string) {
 	if p.config == nil {
 		return nil
 	}
-	known, all := p.config.Snapshots.Kept, map[ident.Epoch]string{}
-	if p.NewConfiguration {
-		known = p.ledger.Snapshots.Kept
-	}
-	for _, kept := range known {
+	all := map[ident.Epoch]string{}
+	for _, kept := range slices.Concat(p.ledger.Snapshots.Kept, p.config.Snapshots.Kept) {
 		all[kept.Number] = kept.Name
 	}
 	for _, s := range p.Shards {
@@ -81,10 +78,10 @@ func (p *Plan) SnapshotsGivenUp() (names []string) {
 	return names
 }
 
-// relisted describes a snapshot that the configuration lacks, from its mark and from the ledger's copy of the list.
+// relisted describes a snapshot that the configuration lacks, from its mark and from the copies of the list.
 func (p *Plan) relisted(m *namespace.Mark, all *config.Snapshots) config.Snapshot {
 	found := config.Snapshot{Number: m.Number, Name: m.Name, At: int64(m.At), Unrepaired: true} // A mark does not say that it is not.
-	if known := p.ledger.Snapshots.Numbered(m.Number); known != nil {
+	if known := cmp.Or(p.config.Snapshots.Numbered(m.Number), p.ledger.Snapshots.Numbered(m.Number)); known != nil {
 		found = *known
 	} else if strings.HasPrefix(m.Name, config.ScheduledPrefix) && !p.SettingsLost {
 		for i, series := range all.Schedule {
@@ -102,6 +99,9 @@ func (p *Plan) relisted(m *namespace.Mark, all *config.Snapshots) config.Snapsho
 // relistSnapshots notes which snapshots a salvaged shard lacks. It first lists those again that a lost configuration had.
 func (p *Plan) relistSnapshots(all *config.Snapshots) {
 	all.GiveUp(all.Attempt)
+	if !slices.ContainsFunc(p.config.Shards, func(s config.Shard) bool { return !isForgotten(s) }) {
+		all.Kept = nil // The list is an old copy. The marks say which snapshots there are, of those that have not been deleted.
+	}
 	salvaged := slices.DeleteFunc(slices.Clone(p.Shards), func(s Shard) bool { return s.Obstacle != nil })
 	for _, s := range salvaged {
 		for _, m := range s.marks {
