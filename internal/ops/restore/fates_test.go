@@ -27,7 +27,7 @@ var (
 	keptInPlace = strings.Fields("Cluster Revoked Evicted Barred Parked Claims Snapshots.BackedUp")
 	// madeAnew describes a run of the cluster.
 	madeAnew = strings.Fields(`CacheID Epoch Nodes Shards Lost Run StopAttempt Tallies Departed Left Writes Changed Bereft Booting Lives Held LivesSince
-		Unrepaired LivesForgotten Begun Unused FinalizeAt FinalizeTo Shrink Snapshots.Attempt`)
+		Unrepaired Salvaged LivesForgotten Begun Unused FinalizeAt FinalizeTo Shrink Snapshots.Attempt`)
 )
 
 // fieldsOf prints each field of a configuration, and each of its snapshots' and its policy's.

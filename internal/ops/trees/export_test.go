@@ -36,3 +36,10 @@ func (j *Job) ResumeRemoval(ctx context.Context, name string, logged *treejob.Sw
 	run.Target, run.Switch = treejob.Place{Dir: ident.Root, Name: name, Ino: logged.Ino}, *logged
 	return (&running{Job: j, run: run}).finish(ctx)
 }
+
+// ResumeCloneAfterASalvage is the next run of a clone to a name in the root. An earlier run has logged the switch of its copy.
+func (j *Job) ResumeCloneAfterASalvage(ctx context.Context, name, private string, made ident.Ino) error {
+	run := &treejob.Run{Log: func(context.Context, treejob.Switch) error { return nil }, Salvaged: func() bool { return true }}
+	run.Source.Ino, run.Target, run.Switch = ident.Root, treejob.Place{Dir: ident.Root, Name: name}, treejob.Switch{Private: private, Ino: made}
+	return (&running{Job: j, run: run}).finish(ctx)
+}

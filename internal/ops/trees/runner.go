@@ -72,21 +72,44 @@ func (r *running) finish(ctx context.Context) (err error) {
 	case r.run.IsRemoval():
 		return r.removeTree(ctx)
 	}
+	return r.cloneTree(ctx)
+}
+
+// A copy is made on its source's shards, so the salvage of any shard may lose parts of it. Requests wait through a salvage and
+// then succeed, so only the configuration tells of one.
+const salvageDoubt = "a salvage may have lost parts of the copy"
+
+func (r *running) cloneTree(ctx context.Context) (err error) {
 	if r.run.Switch.Ino == 0 {
 		err = r.buildClone(ctx)
 		for try := 1; try < mostBuilds && errors.Is(err, syscall.EDQUOT) && r.hasRivalCopy(ctx); try++ {
 			err = r.buildClone(ctx)
 		}
 	}
-	if err == nil {
+	if err == nil && !r.run.Salvaged() {
 		err = r.target.fail("make", r.makeSwitch(ctx, r.run.Switch.Private, r.target.Name))
 	}
-	if left := r.tidy(ctx); err != nil {
+	left := r.tidy(ctx)
+	if r.run.Salvaged() {
+		err = r.errSalvaged(ctx)
+	}
+	if err != nil {
 		return errors.Join(err, left)
 	} else if left != nil {
 		return fmt.Errorf("the clone is made, but %w", left)
 	}
 	return nil
+}
+
+// errSalvaged says what has become of the copy. The switch may have waited through the salvage, or have been an earlier run's.
+func (r *running) errSalvaged(ctx context.Context) error {
+	switch at, err := r.beside(ctx, r.target.Name); {
+	case err != nil:
+		return fmt.Errorf("%s: %w", salvageDoubt, err)
+	case at.Ino != 0 && at.Ino == r.run.Switch.Ino:
+		return fmt.Errorf("%s, which is at %q: remove that, and clone again", salvageDoubt, r.target.path)
+	}
+	return errors.New(salvageDoubt + ", so nothing was cloned: try again")
 }
 
 // enter checks the folder of a place that the caller has named.

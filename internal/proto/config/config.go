@@ -88,6 +88,8 @@ type Config struct {
 	// FinalizeTo is the level that FinalizeAt is for.
 	FinalizeTo level.Level
 	Shrink     Shrink
+	// Salvaged is as Unrepaired, but outlasts the repair. A node of 0.6.0 drops it.
+	Salvaged ident.Epoch
 }
 
 // Claim keeps other autoscalers from a name, since they cannot see the commands that one has started.

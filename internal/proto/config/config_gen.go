@@ -73,8 +73,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 35
+	o = append(o, 0xdc, 0x0, 0x23)
 	o, err = z.Cluster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cluster")
@@ -258,6 +258,11 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Shrink.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shrink")
+		return
+	}
+	o, err = z.Salvaged.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Salvaged")
 		return
 	}
 	return
@@ -871,6 +876,14 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Salvaged.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -937,7 +950,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0015 := range z.Claims {
 		s += 1 + z.Claims[za0015].Name.Msgsize() + msgp.StringPrefixSize + len(z.Claims[za0015].By)
 	}
-	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize() + msgp.Uint8Size + z.Shrink.Msgsize()
+	s += msgp.IntSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Int64Size + z.Snapshots.Msgsize() + z.Policy.Msgsize() + msgp.Uint8Size + z.Shrink.Msgsize() + z.Salvaged.Msgsize()
 	return
 }
 

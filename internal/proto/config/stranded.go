@@ -47,16 +47,19 @@ func (c *Config) beyondRepair(segment Segment) bool {
 // objects that it writes by this epoch. A later one takes the place of one that has not finished.
 func (c *Config) BeginSalvage(shard ident.Shard) {
 	c.markUnrepairedSnapshots()
-	c.Shards[shard].Salvage, c.Unrepaired = c.Epoch, c.Epoch
+	c.Shards[shard].Salvage, c.Unrepaired, c.Salvaged = c.Epoch, c.Epoch, c.Epoch
 }
 
 // FinishSalvage replaces the shard's log by a checkpoint, unless another salvage has begun since the one of the epoch.
 func (c *Config) FinishSalvage(shard ident.Shard, begun ident.Epoch, base Checkpoint) (changed bool) {
 	if changed = c.Shards[shard].Salvage == begun; changed {
-		c.Shards[shard], c.Unrepaired = Shard{Base: base}, c.Epoch
+		c.Shards[shard], c.Unrepaired, c.Salvaged = Shard{Base: base}, c.Epoch, c.Epoch
 	}
 	return changed
 }
+
+// SalvagedSince reports whether the salvage of any shard has begun or finished after an epoch.
+func (c *Config) SalvagedSince(epoch ident.Epoch) bool { return max(c.Salvaged, c.Unrepaired) > epoch }
 
 // FinishRepair ends the last salvage, if the check that has passed began after it.
 func (c *Config) FinishRepair(checked ident.Epoch) (changed bool, _ error) {

@@ -91,6 +91,8 @@ type Job struct {
 	Lineage uint64
 	// Waited is how long owners have seen it Unheard and over, by their steady clocks. A node of 0.5.0 drops it.
 	Waited time.Duration
+	// Began is the epoch of the configuration as the job was taken. A node of 0.6.0 drops it, and any salvage then counts as later.
+	Began ident.Epoch
 }
 
 // Run is one owner's attempt at a job. An earlier owner's may still be making changes, but not on the shard of the target's folder.
@@ -102,6 +104,8 @@ type Run struct {
 	Progress func(func() (done, total int64))
 	// Log stores the job's Switch. It fails if the job has another runner by now, or has been withdrawn and the Switch is not zero.
 	Log func(context.Context, Switch) error
+	// Salvaged reports whether any shard has been salvaged since the job began, which may have undone some of its work.
+	Salvaged func() bool
 }
 
 // Runner carries a job out. Unless ctx has ended, its result is the job's.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -48,6 +48,11 @@ func (z *Job) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Unheard)
 	o = msgp.AppendUint64(o, z.Lineage)
 	o = msgp.AppendDuration(o, z.Waited)
+	o, err = z.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
 	return
 }
 
@@ -166,6 +171,14 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Began.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -180,7 +193,7 @@ func (z *Job) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Job) Msgsize() (s int) {
-	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + msgp.BoolSize + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize
+	s = 1 + z.Spec.Msgsize() + z.By.Msgsize() + z.Project.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Switch.Private) + z.Switch.Ino.Msgsize() + msgp.BoolSize + z.Status.Msgsize() + z.EndedAt.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize + z.Began.Msgsize()
 	return
 }
 

@@ -100,7 +100,7 @@ func (o foreman) answer(ctx context.Context, req *treejob.Request) (*treejob.Sta
 func (o foreman) take(ctx context.Context, req *treejob.Request) (job treejob.Job, _ error) {
 	peer := wire.PeerOf(ctx)
 	asked := treejob.Job{Spec: req.Spec, By: event.ActorOf(peer), Project: peer.Identity.Project, Status: treejob.Status{ID: req.ID, Target: req.Target.Ino}}
-	asked.Unheard = req.WillConfirm
+	asked.Unheard, asked.Began = req.WillConfirm, o.host.config.Load().Epoch
 	if req.Msgsize() > largestJob {
 		return job, wire.Errorf(wire.Invalid, "a job's names and groups may take %d bytes", largestJob)
 	} else if peer.Identity.SquashRoot {
@@ -200,6 +200,7 @@ func (o foreman) run(ctx context.Context, id uint64, run *jobRun) error {
 		Job:      job,
 		Epoch:    o.epoch,
 		Progress: func(progress func() (_, _ int64)) { run.progress.Store(&progress) },
+		Salvaged: func() bool { return o.host.config.Load().SalvagedSince(job.Began) },
 		Log: func(ctx context.Context, next treejob.Switch) (refusal error) {
 			err := edit(ctx, func(job *treejob.Job) {
 				if run.count(&job.Status); job.Status.Withdrawn && next.Ino != 0 {
