@@ -224,12 +224,13 @@ func (f *File) Sync() error {
 
 // Close lets the cluster purge the file once it has been removed. If changes were made through f, it fails as Sync does,
 // and may have to ask the cluster. Then it waits out an outage even if the context has ended, unless the FS is closed.
+// If a watcher waits for the file, Close also waits until the cluster has heard of it, or the context has ended.
 // The file is closed whatever the result.
 func (f *File) Close() error {
 	if f.closed.Swap(true) {
 		return f.fail("close", fs.ErrClosed)
 	}
-	defer f.inner.CloseBeforeExit()
+	defer f.inner.CloseBeforeExit(f.fsys.ctx)
 	// A program that has cancelled its context still closes its files, and must hear the truth about them.
 	ctx := context.WithoutCancel(f.fsys.ctx)
 	if err := f.inner.ConfirmKept(ctx, f.fsys.user); err != nil {

@@ -182,7 +182,7 @@ func (f *FS) WriteFile(name string, data []byte, perm fs.FileMode) error {
 		if err != nil {
 			return err
 		}
-		defer file.inner.CloseBeforeExit()
+		defer file.inner.CloseBeforeExit(f.ctx)
 		if _, err = file.WriteAt(data, 0); err != nil {
 			return err
 		}

@@ -74,3 +74,6 @@ var EarlierWriters = Gate{6, "storing a file's earlier writers"}
 
 // CheckedBackups is the level of a backup whose snapshot is known to need only packs that its checkpoints list. 0.5.0 did not check.
 var CheckedBackups = Gate{6, "pruning by a backup's lists"}
+
+// JudgedWriters is the level from which a file keeps the writers whose bytes are gone, and says when another has overtaken each.
+var JudgedWriters = Gate{7, "awaiting all of a file's writers"}

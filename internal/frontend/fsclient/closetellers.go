@@ -14,6 +14,8 @@ const (
 	// gatherClosesFor is the pause after a shard has been told of closes. A lone close is told at once.
 	gatherClosesFor = 50 * time.Millisecond
 	mostGathered    = 128
+	// lastWatchedWithin is how long a client's end waits to tell of closes for which a watcher waits. It outlasts a change of owner.
+	lastWatchedWithin = 10 * time.Second
 )
 
 // closeTeller tells one shard of this client's closes, many in each commit. The closings' mu guards it.
@@ -60,7 +62,7 @@ func (c *Client) runTeller(shard ident.Shard, teller *closeTeller) {
 		if len(closed) == 0 {
 			return
 		}
-		if c.tellOfCloses(shard, closed); !more {
+		if c.tellOfCloses(c.life, shard, closed); !more {
 			select {
 			case <-time.After(gatherClosesFor):
 			case <-teller.hurried:
@@ -93,19 +95,42 @@ func (t *closings) takeUntold(shard ident.Shard) (batch fsop.FileVersions, more 
 }
 
 // tellOfCloses leaves drafts, so that the owner is told again if a salvage loses what it has heard.
-func (c *Client) tellOfCloses(shard ident.Shard, closed fsop.FileVersions) {
+func (c *Client) tellOfCloses(ctx context.Context, shard ident.Shard, closed fsop.FileVersions) {
 	req := &fsop.DraftsRequest{Shard: shard, Doubted: closed, Client: c.id, Finished: c.drafts.finishedAmong(closed)}
 	c.untilAdmitted(func() error {
-		reply, err := call(c.life, c, fsop.CheckDrafts, shard, req)
+		reply, err := call(ctx, c, fsop.CheckDrafts, shard, req)
 		if err == nil {
 			for _, file := range closed {
 				c.drafts.wrote(file) // The draft may have been forgotten meanwhile.
 			}
 			c.drafts.finish(req.Finished)
 			c.drafts.told(req, reply)
+			c.tellAgain(reply.Later)
 		}
 		return err
 	})
+}
+
+// tellAgain takes this client's changes that were later than it knew when it closed their files, as one whose answer was lost is.
+// A file that is open for writing again is left to its next close.
+func (c *Client) tellAgain(later fsop.FileVersions) {
+	for _, file := range later {
+		if c.drafts.wrote(file); !c.closings.isWriting(file.Ino) {
+			c.tellOfClose(file.Ino)
+		}
+	}
+}
+
+// untold returns the files whose closes are on their way.
+func (t *closings) untold() (files []ident.Ino) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, teller := range t.tellers {
+		for _, file := range slices.Concat(teller.untold, teller.telling) {
+			files = append(files, file.Ino)
+		}
+	}
+	return files
 }
 
 // FlushCloses returns once the owners have been told of the closes so far, or the context has ended.

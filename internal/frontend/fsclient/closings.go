@@ -46,14 +46,19 @@ func (f *File) StopWriting() {
 	}
 }
 
-// CloseBeforeExit is Close for a program that may exit at once, and has no successor. It waits for no answer, but the word of
-// the close has left the process when it returns, if the owner is connected.
-func (f *File) CloseBeforeExit() {
+// CloseBeforeExit is Close for a program that may exit at once, and has no successor. If a watcher waits for the file, it returns
+// once the owner has heard of the close, or ctx has ended. Otherwise it waits for no answer, but the word of the close has left
+// the process, if the owner is connected.
+func (f *File) CloseBeforeExit(ctx context.Context) {
 	c, wrote := f.client, f.willClose
 	if f.Close(); !wrote || !c.closings.owes(f.ino) {
 		return
 	}
-	if last, shard := c.wrote(f.ino), f.ino.Shard(); len(last) > 0 && !c.closings.isWriting(f.ino) {
+	switch last, shard := c.wrote(f.ino), f.ino.Shard(); {
+	case len(last) == 0 || c.closings.isWriting(f.ino):
+	case c.drafts.awaited(f.ino) && ctx.Err() == nil:
+		c.tellOfCloses(ctx, shard, last) // The teller may have others' closes to wait for.
+	default:
 		fsop.CheckDrafts.Post(c.wire, c.router.Addr(shard), &fsop.DraftsRequest{Shard: shard, Doubted: last, Client: c.id, Spare: true}, time.Second)
 	}
 }

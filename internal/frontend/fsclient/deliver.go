@@ -202,6 +202,9 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 		return nil, err
 	}
 	c.writeLeases.uplink.noteAnswer(c, d.shard, method == fsop.WriteBack, len(payload))
+	if reply.Watched {
+		c.drafts.noteWatched(&reply.Attr)
+	}
 	if reply.Contended && c.background != nil {
 		c.background.noteContended(c.clock.Now())
 	}

@@ -51,6 +51,8 @@ type draft struct {
 	record DraftRecord // nil if the client can have no successor
 	// inherited is set for a predecessor's, which may have died before it told of the close.
 	inherited bool
+	// watched is set if a watcher waits for the file's close.
+	watched bool
 }
 
 func (d *draft) save() {
@@ -65,7 +67,7 @@ func (d *drafts) init(opts *Options, owesClose func(ident.Ino) bool) {
 	d.keep, d.names.limit, d.byShard = opts.Draft, nameHintBytes, map[ident.Shard]map[ident.Ino]*draft{}
 	if opts.Predecessor != nil {
 		for saved, record := range opts.Predecessor.Drafts {
-			d.add(&draft{saved, record, true})
+			d.add(&draft{Draft: saved, record: record, inherited: true})
 		}
 	}
 }
@@ -117,6 +119,26 @@ func (d *drafts) wrote(now fsop.FileVersion) {
 		file.Version, file.Marked = now.Version, min(file.Marked, now.Version-1) // No word so far has covered this change.
 		file.save()
 	}
+}
+
+// noteWatched takes the file after a change with fsop.Reply.Watched.
+func (d *drafts) noteWatched(file *fsop.Attr) {
+	d.wrote(fsop.FileVersion{Ino: file.Ino, Version: file.DataVersion})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if kept := d.byShard[file.Ino.Shard()][file.Ino]; kept != nil {
+		kept.watched = true
+	}
+}
+
+// awaited reports whether a watcher waits to hear of the close of any of some files.
+func (d *drafts) awaited(files ...ident.Ino) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(files, func(ino ident.Ino) bool {
+		file := d.byShard[ino.Shard()][ino]
+		return file != nil && file.watched
+	})
 }
 
 // finish notes that an owner has heard that the maker has closed some files at these versions.

@@ -77,6 +77,11 @@ func (c *Client) finishTelling() {
 	awaitAll(ctx, &c.refunds.underWay)
 	c.FlushCloses(ctx)
 	awaitAll(ctx, &c.making.givingUp)
+	if c.drafts.awaited(c.closings.untold()...) {
+		ctx, cancel := context.WithTimeout(c.life, lastWatchedWithin)
+		defer cancel()
+		c.FlushCloses(ctx)
+	}
 }
 
 // madeSince waits for the refunds that are under way, and reports whether there have been more than a count.

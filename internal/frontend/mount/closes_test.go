@@ -187,3 +187,12 @@ func TestAKilledJobsFileIsFinishedLikeAnyOther(t *testing.T) {
 	must(t, second.Close())
 	wantFinished(t, a, "rerun", "half")
 }
+
+func TestATemporaryFileThatIsNamedBeforeItsFirstWriteIsNotFinished(t *testing.T) {
+	a, b := twoMounts(t)
+	frame := b.open(".", os.O_WRONLY|unix.O_TMPFILE)
+	must(t, unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", frame.Fd()), unix.AT_FDCWD, filepath.Join(b.root, "frame"), unix.AT_SYMLINK_FOLLOW))
+	wantFinished(t, a)
+	must(t, frame.Close())
+	wantFinished(t, a, "frame")
+}

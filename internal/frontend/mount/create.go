@@ -23,7 +23,7 @@ func (ops *nameOps) create(r *request, dir *node) error {
 // tmpfile makes a file with no name.
 func (ops *nameOps) tmpfile(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.CreateIn](r)
-	attr, err := ops.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true}.WithUmask(in.Umask))
+	attr, err := ops.newInode(r, dir, fsop.Create{Mode: in.Mode, Unnamed: true, WillClose: true}.WithUmask(in.Umask))
 	if err != nil {
 		return err
 	}

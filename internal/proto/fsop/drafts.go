@@ -39,4 +39,6 @@ type DraftsReply struct {
 	Marked ident.Pos
 	// LastWrite is the File's DataVersion as no salvage has raised it. An earlier release leaves it zero.
 	LastWrite ident.Pos
+	// Later has those of the Doubted that the Client has changed since, with its last change. A close counts only if it names that.
+	Later FileVersions
 }

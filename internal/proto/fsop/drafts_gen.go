@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *DraftsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.SalvagedAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SalvagedAt")
@@ -35,6 +35,11 @@ func (z *DraftsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.LastWrite.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LastWrite")
+		return
+	}
+	o, err = z.Later.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Later")
 		return
 	}
 	return
@@ -81,6 +86,14 @@ func (z *DraftsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Later.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Later")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -95,7 +108,7 @@ func (z *DraftsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DraftsReply) Msgsize() (s int) {
-	s = 1 + z.SalvagedAt.Msgsize() + z.Stored.Msgsize() + z.Marked.Msgsize() + z.LastWrite.Msgsize()
+	s = 1 + z.SalvagedAt.Msgsize() + z.Stored.Msgsize() + z.Marked.Msgsize() + z.LastWrite.Msgsize() + z.Later.Msgsize()
 	return
 }
 

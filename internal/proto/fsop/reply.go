@@ -16,6 +16,8 @@ type Reply struct {
 	Renewal *Renewal
 	// Contended tells a client in the Background that the node has lately taken other changes.
 	Contended bool
+	// Watched tells a client that has promised to tell of a file's close that a watcher waits for that.
+	Watched bool
 }
 
 // Renewal leases to a change's maker, with the change applied, the keys that it held and surrendered, and what is new.

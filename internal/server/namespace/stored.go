@@ -103,6 +103,8 @@ type inode struct {
 type writer struct {
 	Client ident.Client
 	Wrote  ident.Pos
+	// Overtaken is when a new writer has last begun since, or forGood. It is zero if none has, and below level.JudgedWriters.
+	Overtaken fsop.Time
 }
 
 // stake has a file's names in one project, as far as the adoption has come. It stays once it is empty.

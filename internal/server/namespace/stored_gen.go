@@ -1528,8 +1528,8 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OwnMark)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
 	for za0005 := range z.Writers {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Writers[za0005].Client.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Writers", za0005, "Client")
@@ -1538,6 +1538,11 @@ func (z *inode) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Writers[za0005].Wrote.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Writers", za0005, "Wrote")
+			return
+		}
+		o, err = z.Writers[za0005].Overtaken.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writers", za0005, "Overtaken")
 			return
 		}
 	}
@@ -1934,6 +1939,14 @@ func (z *inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0008--; zb0008 == 0 {
 					break
 				}
+				bts, err = z.Writers[za0005].Overtaken.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Writers", za0005, "Overtaken")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
 				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1978,7 +1991,7 @@ func (z *inode) Msgsize() (s int) {
 	}
 	s += z.ClonedShort.Msgsize() + z.Closer.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Writers {
-		s += 1 + z.Writers[za0005].Client.Msgsize() + z.Writers[za0005].Wrote.Msgsize()
+		s += 1 + z.Writers[za0005].Client.Msgsize() + z.Writers[za0005].Wrote.Msgsize() + z.Writers[za0005].Overtaken.Msgsize()
 	}
 	return
 }
@@ -2904,8 +2917,8 @@ func (z *write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *writer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Client.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Client")
@@ -2914,6 +2927,11 @@ func (z *writer) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Wrote.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wrote")
+		return
+	}
+	o, err = z.Overtaken.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Overtaken")
 		return
 	}
 	return
@@ -2944,6 +2962,14 @@ func (z *writer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Overtaken.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overtaken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2958,7 +2984,7 @@ func (z *writer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writer) Msgsize() (s int) {
-	s = 1 + z.Client.Msgsize() + z.Wrote.Msgsize()
+	s = 1 + z.Client.Msgsize() + z.Wrote.Msgsize() + z.Overtaken.Msgsize()
 	return
 }
 

@@ -126,10 +126,12 @@ func (t *Txn) resize(node *inode, size uint64, user *fsop.User) error {
 	if size <= node.Size { // That also frees what lies past the end.
 		node.Reserved = min(node.Reserved, size)
 	}
-	if t.setSize(node, size); size == 0 && t.closer != 0 { // Nothing is left of the others' work.
-		node.Closer, node.Writers = 0, nil
+	t.setSize(node, size)
+	if err := t.contentsChanged(node, user); err != nil || size > 0 {
+		return err
 	}
-	return t.contentsChanged(node, user)
+	t.noteEmptied(node)
+	return nil
 }
 
 func (t *Txn) allocate(req *Request) (fsop.Attr, error) {

@@ -193,7 +193,7 @@ func (o *owner) try(ctx context.Context, req *namespace.Request, payload []byte,
 		if asked := req.LeaseWrites; asked != nil && asked.Unsaved { // The lease is visible, so nobody else can get the size now.
 			answer.Result.Alone = !o.leases.HeldByOthers(fsop.SizeKey(asked.Ino), req.Ticket.Client)
 		}
-		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal, Contended: contended}, cmp.Or(err, answer.Err()))
+		reply(&fsop.Reply{Result: answer.Result, Renewal: m.renewal, Contended: contended, Watched: m.watched}, cmp.Or(err, answer.Err()))
 	}
 	if unsettled != nil {
 		o.commits.SettleLater(unsettled, finish)
@@ -285,6 +285,7 @@ func (o *owner) attempt(ctx context.Context, req *namespace.Request, m *maker, p
 		proposal.Build = func(t *namespace.Txn) (err error) {
 			o.noteFirstRenewal(req)
 			req.Maker, req.HasLeft = unclosedFiles{o}.judge(req), fileWriters{o}.hasLeft
+			m.watched = (req.WillClose || req.Create != nil && req.Create.WillClose) && o.watches.has(req.Subject())
 			if outcome, err = t.Change(req); err == nil && outcome.Errno == 0 && (req.Since != 0 || len(o.transactions.reserved) > 0) {
 				err = o.reserveNames(namesOf(req.Change), req.Since)
 			}

@@ -13,12 +13,12 @@ func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*f
 	if req.Spare {
 		fileWriters(p).keepSpare(req)
 		return &fsop.DraftsReply{}, nil
-	} else if len(req.Doubted) > 0 {
-		if err := p.takeCloses(ctx, req); err != nil {
-			return nil, err
-		}
 	}
-	reply := &fsop.DraftsReply{Stored: p.log.LastCheckpoint().TrimThrough}
+	later, err := p.takeCloses(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	reply := &fsop.DraftsReply{Stored: p.log.LastCheckpoint().TrimThrough, Later: later}
 	return reply, p.commits.View(ctx, func(v commit.View) (err error) {
 		reply.SalvagedAt, reply.Marked = v.SalvagedAt, p.commits.Summary().LastChange
 		if req.File != nil {
@@ -28,12 +28,20 @@ func (p publisher) checkDrafts(ctx context.Context, req *fsop.DraftsRequest) (*f
 	})
 }
 
-func (p publisher) takeCloses(ctx context.Context, req *fsop.DraftsRequest) error {
+// takeCloses returns fsop.DraftsReply.Later.
+func (p publisher) takeCloses(ctx context.Context, req *fsop.DraftsRequest) (later fsop.FileVersions, err error) {
+	if len(req.Doubted) == 0 {
+		return nil, nil
+	}
 	// A rename usually follows a close at once, and builds on its record.
-	return p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) error {
-		if err := t.MarkShort(req.Client, req.Doubted); err != nil {
+	err = p.commits.Propose(ctx, &commit.Proposal{Answer: p.commits.MarkUnseen, Build: func(t *namespace.Txn) (err error) {
+		if err = t.MarkShort(req.Client, req.Doubted); err != nil {
+			return err
+		}
+		if later, err = t.StillWriting(req.Client, req.Doubted); err != nil {
 			return err
 		}
 		return t.CloseAgain(req.Client, req.Finished)
 	}})
+	return later, err
 }

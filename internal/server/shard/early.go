@@ -37,6 +37,8 @@ type maker struct {
 	early bool
 	// confirmed is as in commit.Pipeline.TakeTurn.
 	confirmed bool
+	// watched is as in fsop.Reply.
+	watched bool
 }
 
 func newMaker(o *owner, req *namespace.Request) *maker {
@@ -57,7 +59,7 @@ func (m *maker) prepareAnswer(r *commit.Record, t *namespace.Txn) {
 	m.renewal = m.renew(r, t)
 	early := m.alone && o.log.WorthReporting() && !m.sharesSize(r) && o.commits.MarkEarly(r)
 	if m.early = r.MayBeEarly(); early {
-		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal}).MarshalMsg(nil) // Appending plain fields cannot fail.
+		reply, _ := (&fsop.Reply{Result: m.answer.Result, Renewal: m.renewal, Watched: m.watched}).MarshalMsg(nil) // Appending plain fields cannot fail.
 		o.log.ReportTo(m.Client, fsop.SyncReport{Slot: m.ticket.Slot, Seq: m.ticket.Seq, Reply: reply})
 	}
 }

@@ -39,6 +39,8 @@ type clientLiveness struct {
 	pleas            map[ident.Client]clock.Instant
 	// spare has the spare words of closes that are waiting, or is nil.
 	spare map[ident.Client]fsop.FileVersions
+	// unfinished has the watched files whose writers are to be judged. It is nil unless a task does that.
+	unfinished map[ident.Ino]bool
 	// unlisted is when no configuration was last known to name the owner, since it had woken without the bucket.
 	unlisted clock.Instant
 	// ticked is when the owner was last known to run. inside counts each client's renewals that it has yet to answer.

@@ -30,6 +30,8 @@ type watches struct {
 	byInode map[ident.Ino][]*watch
 }
 
+func (all *watches) has(ino ident.Ino) bool { return len(all.byInode[ino]) > 0 }
+
 type watchID struct {
 	client ident.Client
 	number uint64
@@ -231,6 +233,7 @@ func (o notifier) watch(ctx context.Context, req *fsop.WatchRequest) (*fsop.Watc
 	for _, p := range req.Confirm {
 		notes = append(notes, note{p.Dir, p.Name})
 	}
+	defer func() { fileWriters(o).judgeLater(reply.Inodes) }()
 	return reply, o.commits.Glance(ctx, func(v commit.View) error {
 		if err := v.AwaitPlaces(req.Confirm); err != nil {
 			return err

@@ -117,28 +117,62 @@ func TestADeadWritersFrameIsFinishedOnlyByANewWriter(t *testing.T) {
 	})
 }
 
+// Until the earlier writer has been silent for a minute, it cannot be told from a living one.
 func TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter(t *testing.T) {
+	for deadFor, within := range map[time.Duration]time.Duration{0: 75 * time.Second, 65 * time.Second: time.Second} {
+		withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
+			f.Cut("worker")
+			time.Sleep(deadFor)
+			check(f.dial("second").WriteFile("/show/frame", []byte("pixels"), 0o644))
+			if got := events.within(within); !slices.Contains(got, "close /show/frame") {
+				t.Errorf("%v after the death, a finished file has only %q", deadFor, got)
+			}
+		})
+	}
+}
+
+func TestADeadWriterIsJudgedThroughAFailover(t *testing.T) {
 	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
 		f.Cut("worker")
 		check(f.dial("second").WriteFile("/show/frame", []byte("pixels"), 0o644))
-		if got := events.within(time.Second); !slices.Contains(got, "close /show/frame") {
-			t.Errorf("a finished file has only %q", got)
+		time.Sleep(30 * time.Second)
+		f.Kill(simcluster.AllNodes)
+		f.Start(simcluster.AllNodes)
+		if got := containing(events.within(3*time.Minute), "close"); len(got) != 1 {
+			t.Errorf("a finished file has %q", got)
 		}
+	})
+}
+
+func TestAFrameIsFinishedByTheLastOfManyWriters(t *testing.T) {
+	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
+		var tiles []*client.File
+		for i := range 40 {
+			tiles = append(tiles, writeTile(f.dial(fmt.Sprint("tiler", i))))
+		}
+		for _, tile := range tiles {
+			check(tile.Close())
+		}
+		if got := events.within(time.Second); slices.Contains(got, "close /show/frame") {
+			t.Errorf("a file that is still being written has %q", got)
+		}
+		check(frame.Close())
+		events.expect("close /show/frame")
 	})
 }
 
 func TestAWriterThatEmptiesAFileWaitsForALivingOne(t *testing.T) {
-	knownbug.Open(t, "F51", "a file that is still being written has")
-	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
+	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
 		check(f.dial("second").WriteFile("/show/frame", []byte("pixels"), 0o644))
-		if got := events.within(time.Second); slices.Contains(got, "close /show/frame") {
+		if got := events.within(3 * time.Minute); slices.Contains(got, "close /show/frame") {
 			t.Errorf("a file that is still being written has %q", got)
 		}
+		check(frame.Close())
+		events.expect("close /show/frame")
 	})
 }
 
 func TestAFrameThatIsRewrittenJustAfterADeathIsFinished(t *testing.T) {
-	knownbug.Open(t, "F51", "a finished file has only")
 	withHalfAFrame(t, func(f *farm, _ *client.File, events feed) {
 		f.Cut("worker")
 		check(writeTile(f.dial("second")).Close())
@@ -152,7 +186,6 @@ func TestAnEmptyFileIsFinishedOnAnyShard(t *testing.T) { wantEmptyFilesFinished(
 
 // Without the rule, a file is stored as an owner of 0.5.0 stores it.
 func TestAnEmptyFileFromBeforeTheUpgradeIsFinished(t *testing.T) {
-	knownbug.Open(t, "F53", "no close has come")
 	defer namespace.RuleVersionAtBirth.Omit()()
 	wantEmptyFilesFinished(t)
 }
@@ -188,41 +221,76 @@ func TestACloseIsToldThoughItsProgramExitsAtOnce(t *testing.T) {
 	})
 }
 
-func TestACloseIsToldThoughItsClientEndsInAnOutage(t *testing.T) {
-	knownbug.Open(t, "F52", "a finished file has only")
+// withWatchedFrame has the worker leave /show/frame open, which it has written while a watcher listened.
+func withWatchedFrame(t *testing.T, script func(f *farm, frame *client.File)) {
 	withFarm(t, simcluster.Options{}, func(f *farm) {
-		frame := must(f.worker.Create("/show/frame"))
-		must(frame.Write([]byte("pixels")))
 		events := f.watch(f.watcher, "/show", client.WatchOptions{})
 		events.expect("ready /show")
-		f.Kill(simcluster.AllNodes)
-		check(frame.Close())
-		check(f.worker.Close())
-		f.Start(simcluster.AllNodes)
+		frame := must(f.worker.Create("/show/frame"))
+		must(frame.Write([]byte("pixels")))
+		script(f, frame)
 		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
 			t.Errorf("a finished file has only %q", got)
 		}
 	})
 }
 
+func TestACloseIsToldThoughItsClientEndsInAnOutage(t *testing.T) {
+	for _, closes := range []bool{true, false} { // The client's end closes the file too, as an unmount does.
+		withWatchedFrame(t, func(f *farm, frame *client.File) {
+			f.Kill(simcluster.AllNodes)
+			time.AfterFunc(3*time.Second, func() { f.Start(simcluster.AllNodes) })
+			if closes {
+				check(frame.Close())
+			}
+			check(f.worker.Close())
+		})
+	}
+}
+
 func TestACloseIsToldThoughItsClientDiesAtOnce(t *testing.T) {
+	withWatchedFrame(t, func(f *farm, frame *client.File) {
+		f.Cut("worker")
+		healing := time.AfterFunc(2*time.Second, func() { f.Heal("worker") })
+		check(frame.Close())
+		healing.Stop()
+		f.Cut("worker") // Nothing more that it sends arrives, as if it had exited.
+	})
+}
+
+// A mount hears of the last close only after that has returned.
+func TestACloseIsToldThoughItsMountDiesAtOnce(t *testing.T) {
 	knownbug.Open(t, "F52", "a finished file has only")
 	withFarm(t, simcluster.Options{}, func(f *farm) {
+		events := f.watch(f.watcher, "/", client.WatchOptions{})
+		events.expect("ready /")
+		mount := must(f.Client(f.ctx, "mount", "a"))
+		frame := mount.Open(must(mount.Create(f.ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: "frame", Mode: syscall.S_IFREG | 0o644, WillClose: true})).Ino)
+		frame.WillClose(true)
+		f.Cut("mount")
+		frame.Close()
+		if got := events.within(2 * time.Minute); !slices.Contains(got, "close /frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}
+
+func TestACloseThatNobodyWatchesWaitsForNoAnswer(t *testing.T) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		f.write("/other/")
+		f.watch(f.watcher, "/other", client.WatchOptions{}).expect("ready /other")
 		frame := must(f.worker.Create("/show/frame"))
 		must(frame.Write([]byte("pixels")))
-		events := f.watch(f.watcher, "/show", client.WatchOptions{})
-		events.expect("ready /show")
-		f.Cut("worker") // Nothing that it sends after the write arrives, as if it had exited.
-		check(frame.Close())
-		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
-			t.Errorf("a finished file has only %q", got)
+		f.Cut("worker")
+		began := time.Now()
+		if check(frame.Close()); time.Since(began) > 0 {
+			t.Errorf("the close took %v", time.Since(began))
 		}
 	})
 }
 
 // The write is made, but its answer is lost, so the close names an earlier version than the file has.
 func TestACloseIsToldAfterAWriteInDoubt(t *testing.T) {
-	knownbug.Open(t, "F52", "a finished file has only")
 	withFarm(t, simcluster.Options{}, func(f *farm) {
 		const cut = 10 * time.Second
 		events := f.watch(f.watcher, "/show", client.WatchOptions{})
