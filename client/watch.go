@@ -59,7 +59,8 @@ var ErrTooMany = watch.ErrTooMany
 //
 // Events may be merged, so a name that comes and goes at once may have none. But the final state is never missed, whatever
 // fails and however slow the loop is. A rename is a Remove and a Create, in either order if it is between folders. The watch stays
-// on its path, even if that is removed and made again. No writer waits for it.
+// on its path, even if that is removed and made again. No writer waits for it, though a [File.Close] of
+// a watched file waits for the cluster.
 //
 // An error that comes with a Path names a folder which the user may not read, and the watch goes on without what is in it.
 // Any other error ends the watch, as the end of the context does.

@@ -21,7 +21,7 @@ From level 5, a folder's inode can name the removal that is emptying it (`intern
 From level 5, an inode says whether the holder of its unsaved writes can plead through another node, which such lease was last broken, and when a repair last held its names. The summary has the range of files that deleted snapshots may have left with overwritten bytes.
 From level 5, a file with several names has a hash of each one that it has in a project (`internal/server/namespace/stakes.go`), or a count if they are too many, and lists their folders. A shard's summary says whether any of its files may lack that. A clone says whether it has taken over the mark of a lost write, and its job has the path of its source.
 From level 5, a file's inode names the client that is writing it, until that has told of its close (`internal/server/namespace/closers.go`).
-From level 6, it also lists the earlier writers who have not closed it (`internal/server/namespace/writers.go`).
+From level 6, it also lists the earlier writers who have not closed it (`internal/server/namespace/writers.go`). From level 7, each of those has the time at which another has overtaken it, and one without a client stands for all who do not fit.
 Release 0.7.0 adds what `fallocate` shows in an inode's `st_blocks`, at any level. It is a hint, which 0.6.0 drops.
 From level 5, a client can have an owner store the folders that lead to an immutable tree, and can ask what has arrived in a folder.
 An inode also has its fixity, and the position at which it became immutable (`internal/proto/fsop/immutable.go`). From level 5, a file in a folder for publishing names the client that made it, counts its names elsewhere, and lists some of its folders (`internal/server/namespace/outside.go`).

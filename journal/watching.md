@@ -49,6 +49,11 @@ Whatever closes a way counts at once, and whatever would show something waits. A
 The folders on a way are confirmed side by side and not in one step. So one that is closed and opened again within those few round trips can go unseen, with a name that lasted only as long.
 Every way begins on the root's shard, so a watcher asks a shard for confirmations at most 20 times a second, except before `ready`.
 
+## Has the writer finished?
+
+Each mend of that answer had bred another bug, so its cases now stand in one table, at the top of `internal/server/namespace/writers.go`. [F51](bugs/F51-a-close-while-another-worker-writes.md), [F52](bugs/F52-a-close-that-nobody-tells-of.md) and [E204](bugs/E204-a-close-comes-early-or-never.md) have the options.
+`namespace.TestAFileIsFinishedJustWhenItsWritersAre` runs 1,000 seeded histories of writes, lost answers, late closes and deaths against it. No file may count as finished while it is being written, and each must once all has come to rest. It fails without either of two rules. It stands in for the owner's judgement of silence, which the watcher's own tests cover.
+
 ## Why a killed job's frame gets `close`
 
 Commits 0b8cfda4 and f3110b63 withheld it. The mount looked at the fate of the process that had made the last write, as that closed the file. The word of the close then left a mark in the inode, which the next writer dropped.
@@ -64,7 +69,7 @@ A tester, a model, then found seven failures on real mounts.
 | 4. The writer is killed, and another process on its mount closes later. | Half a frame got `close`, in 5 of 5. |
 | 5. A second thread has closed a duplicate before the job is killed. | Half a frame got `close`. |
 | 6. The job is killed after a restart of the mount, and its parent closes last. | Half a frame got `close`, in 2 of 2. |
-| 7. A second worker empties the file and closes it. | An open frame got `close`. This one comes from the list of writers, and is still open as F51. |
+| 7. A second worker empties the file and closes it. | An open frame got `close`. This one comes from the list of writers, and was F51. |
 
 A reader added a shell script that is killed between two commands. A mount cannot know which process is the job, and a missing `close` stalls whoever waits for it. So we deleted the trick, with its fields in the request, the draft and the handle. A `close` now means what it does in inotify.
 Publishing and the salvage never read that mark, so [their rules](unclosed-files.md) for killed writers are as they were.

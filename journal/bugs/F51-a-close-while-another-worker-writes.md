@@ -1,14 +1,12 @@
 # F51: a watcher hears of a close while another worker still writes
 
-**Open** for a second worker that rewrites an open file, in the two ways under "What is left".
-
 **Found by** a tester, a model, on real mounts.
 
 **How it showed.** A job has a frame open. A second mount writes a tile and closes the file, or calls `truncate(2)`. `shoal watch` says `close`. If the job then closes without another write, that has no event.
 
 **Cause.** An inode names one `Closer`, and each change of its bytes replaces that. It was made for [the salvage](O71-a-forgotten-write-is-published.md), where the same gap is known, and the watcher took it over.
 
-**Fix.** From level 6 the inode also lists the earlier closers, each with its last write, and a file is finished when it names nobody. That costs a byte in each row, and no message or record. The salvage still goes by the last writer alone.
+**The first fix.** From level 6 the inode also lists the earlier closers, each with its last write, and a file is finished when it names nobody. That costs a byte in each row, and no message or record. The salvage still goes by the last writer alone.
 
 The hard part was a writer that dies, since a frame that is rendered again must get its `close`.
 
@@ -25,8 +23,12 @@ A killed job's close counts like any other. [We tried to withhold it](../watchin
 | Go by the client's session | A poll lasts 15 s, so silence shows only after 45. A client that needs no lease stops polling, and a living one may have lost its word. |
 | Judge the writers as the watcher asks | A dead machine's half frame would get `close` a minute later. |
 
-**What is left.** For a minute, a dead writer looks like an idle one. So a writer that empties the file drops a living one too, and its `close` comes early. And a writer that starts within a minute of a machine's death or of a change of owner, and does not empty the file, looks like the second of two. Its frame gets `write` and no `close`.
-To drop nobody at a truncation would cure the first, but every prompt retry of a dead machine's frame would then have the second. A whole fix has the owner judge a displaced writer again a minute later, through any failover. That was not built.
+**What that left.** For a minute, a dead writer looks like an idle one. So a writer that emptied the file dropped a living one too, and its `close` came early. And one that started within a minute of a machine's death, and did not empty the file, looked like the second of two. Its frame got no `close`.
 
-**Tests.** `watch.TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen`, `TestTheLastOfSeveralWritersFinishesAFile` and `TestADeadWritersFrameIsFinishedOnlyByANewWriter` fail without the fix. `watch.TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter` guards the third rule.
-`watch.TestAWriterThatEmptiesAFileWaitsForALivingOne` and `TestAFrameThatIsRewrittenJustAfterADeathIsFinished` are marked as expected to fail.
+**The second fix,** from level 7. Nobody is dropped for being emptied. Each listed writer has the time at which a new one last began, and the owner judges it again every 5 s while somebody watches the file. It is dropped once it has been silent for a minute, if it has shown no life since that time or its bytes are gone.
+Its life shows in its heartbeats and its lists of open files. So a worker that was already at work when another died still does not finish the frame. Nothing is handed over, since a watcher asks each new owner about its files anyway.
+
+**Cost.** A frame that is rendered again within a minute of its machine's death gets `close` only after that minute, where it was at once. A change of owner starts the minute afresh. If the owner crashes too, it forgets when a dead writer was last heard, and a frame that lacks that writer's tile can get `close`, as a killed job's does.
+
+**Tests.** `watch.TestAFileIsNotFinishedWhileItsFirstWriterHasItOpen`, `TestTheLastOfSeveralWritersFinishesAFile` and `TestADeadWritersFrameIsFinishedOnlyByANewWriter` fail without the first fix. `TestAWriterThatEmptiesAFileWaitsForALivingOne` and `TestAFrameThatIsRewrittenJustAfterADeathIsFinished` failed until the second, and `TestADeadWriterIsJudgedThroughAFailover` is for it too.
+`TestAFrameThatIsRenderedAfreshWaitsForNoEarlierWriter` demanded a `close` within a second of a cut, which is the early one of this bug if the writer lives. It now allows the minute, and demands the second once that is over.

@@ -1,6 +1,6 @@
 # F52: the word of a close ends with its process
 
-**Open** only in a fault: a mount is killed and has no successor, or a client ends while the file's shard does not answer or is moving.
+**Open** only in a fault, in the ways under "What is left".
 
 **Found by** a tester, a model. Frames that were closed just before a remount or a crash had no `close` in `shoal watch`: 9 in 4 restarts, and 22 in 4 crashes. They were missing after 40 s, and there after 140 s. A Go program that exited without `FS.Close` lost those of 7 frames in 8.
 
@@ -18,10 +18,17 @@
 `bench create-own` ran three times each way, alternately, with three nodes and all clients on three cores of a busy machine. Four Go clients made 2,730, 2,792 and 2,768 files a second without the spare word, and 2,581, 2,316 and 2,861 with it. The servers took 4.5 operations for a file in place of 3.4.
 One mount made 652, 578 and 853 without [the look at a closing writer's fate](../watching.md#why-a-killed-jobs-frame-gets-close), which read one file in `/proc`, and 672, 644 and 716 with it. That look has since been removed.
 
-**What is left.** A writer that closes and is cut off looks like one that was cut off first. So a whole fix must have `close` wait for the owner's answer, which costs each file a round trip and a commit, and holds every close up in an outage. A client that ends waits 1 s for its last words. To wait for longer would hold up every unmount in an outage, and any bound leaves the gap. The owner could drop the name of a client that has gone, but it cannot tell a finished file from one that was cut off.
+**The second fix,** in 0.7.0.
 
-A tester, a model, also found that a write which is made but cancelled in a long cut leaves the client with an earlier version, so its close passes for a late one. That was after the release's last check, and no fix was tried. `TestACloseIsToldAfterAWriteInDoubt` is marked.
+- The answer to a change says whether somebody watches its file or folder. The Go client's `Close` of such a file waits for the owner. Four clients made 995 to 1,148 files a second unwatched, and 789 to 877 beside a watcher, in three runs each on four busy cores. That includes the watcher's own work.
+- A mount or a Go client that ends waits up to 10 s for such words, in place of 1 s.
+- A write that was made but cancelled in a long cut left its client with an earlier version, so its close passed for a late one. The owner now answers a close with any later change of the same client, which tells again unless it has reopened the file.
+
+**What is left.** A mount learns that a close was the last only from RELEASE, which the kernel sends after `close(2)` has returned. So a machine that dies or is cut off for good just then looks like one that died just before.
+We designed a word at each FLUSH, which would count once the mount had been silent for a minute, and did not build it. Each command of `{ a; b; } > frame` sends a FLUSH, so a death during `b` would finish half a frame. That window is as long as the job, where the gap is one round trip, and an early `close` is the worse fault.
+The gap also stays for a mount that ends in an outage of over 10 s, and for a Go program whose file nobody watched at its last write.
 
 **Tests.** `mount.TestClosesOutliveServingProcesses`, `TestTheCloseThatEndsALazyUnmountIsTold`, `TestAForcedUnmountFinishesNoOpenFile`, `watch.TestASuccessorTellsAtOnceOfTheFilesThatAreClosed` and `fsclient.TestADraftOutlastsTheWordOfItsClose` are for the fix. The first fails without either the early word or the saved flag. The second at first passed with the unmount's step left out. The mount's own descriptors of folders had kept the file system alive, so the kernel dropped no release. The test now waits until those are closed, and fails without the step.
 `mount.TestTheStopOfABusyMountTellsOfEachClose` and `watch.TestACloseIsToldThoughItsProgramExitsAtOnce` fail without the last two parts.
-`watch.TestACloseIsToldThoughItsClientEndsInAnOutage` and `TestACloseIsToldThoughItsClientDiesAtOnce` are marked as expected to fail.
+`watch.TestACloseIsToldAfterAWriteInDoubt`, `TestACloseIsToldThoughItsClientEndsInAnOutage` and `TestACloseIsToldThoughItsClientDiesAtOnce` are for the second fix. The last two were marked, and had a fault that lasted until after `Close` had returned, which a `Close` that waits cannot meet. Their faults now end by themselves, and their watcher starts before the write.
+`watch.TestACloseIsToldThoughItsMountDiesAtOnce` is marked as expected to fail.

@@ -11,5 +11,6 @@ To let any close finish an empty file was passed over. A late word would then fi
 
 **Test.** `watch.TestAnEmptyFileIsFinishedOnAnyShard` fails without the fix. Its first draft passed, since the files of a lone worker stay with their folder.
 
-**What is left.** The fix mends only new births. Another tester, a model, held 30 empty logs open on mounts of 0.5.0 through the nodes' upgrade, and 21 got no `close`. All 30 written ones did. A salvage of those was not run.
-It was found after the release's last check, so no fix was tried. One would let any close finish an empty file that was stored before level 6. `TestAnEmptyFileFromBeforeTheUpgradeIsFinished` is marked as expected to fail.
+**Files from before.** That mended only new births. Another tester, a model, held 30 empty logs open on mounts of 0.5.0 through the nodes' upgrade, and 21 got no `close`.
+From 0.7.0 the owner answers such a close with the version that it has, and [the client tells again](F52-a-close-that-nobody-tells-of.md). That needs no guess at a file's age, and costs such a file one more message. `TestAnEmptyFileFromBeforeTheUpgradeIsFinished` failed until then.
+A file whose close was ignored before the upgrade to 0.7.0 stays unfinished until it is written again.
