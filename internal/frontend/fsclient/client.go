@@ -211,6 +211,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.namedAt.Store(int64(c.clock.Now()))
 	c.holder = lease.NewHolder(lease.HolderOptions{
 		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.drop, Observer: opts.Observer, Behind: c.behind,
+		RoundTrip: c.distance.roundTrip,
 	})
 	if c.letGo = opts.LetGo; c.letGo == nil {
 		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }

@@ -55,6 +55,8 @@ type HolderOptions struct {
 	Observer Observer // or nil
 	// Behind, if set, reports whether the client is overdue in naming its open files to their owners.
 	Behind func() bool
+	// RoundTrip, if set, returns how far the client is from the cluster at best, or zero if it is near.
+	RoundTrip func() time.Duration
 }
 
 // Holder keeps one client's leases alive, and answers their revocation.

@@ -263,6 +263,9 @@ func (l *link) heartbeat() ([]*Tenure, *renewRequest) {
 	now := h.Clock.Now()
 	tenures := make([]*Tenure, 0, len(l.tenures))
 	req := &renewRequest{Holder: h.ID, Shards: make([]ident.Shard, 0, len(l.tenures))}
+	if h.RoundTrip != nil {
+		req.RoundTrip = h.RoundTrip()
+	}
 	for _, t := range l.tenures {
 		if t.used.Swap(false) {
 			l.lastUse = now

@@ -90,6 +90,8 @@ type renewRequest struct {
 	Shards   []ident.Shard
 	Digest   uint64
 	Contacts contactIDs
+	// RoundTrip is as in HolderOptions.
+	RoundTrip time.Duration
 }
 
 type renewReply struct {

@@ -1063,8 +1063,8 @@ func (z *renewReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *renewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Holder.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Holder")
@@ -1083,6 +1083,7 @@ func (z *renewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Contacts {
 		o = msgp.AppendUint32(o, uint32(z.Contacts[za0002]))
 	}
+	o = msgp.AppendDuration(o, z.RoundTrip)
 	return
 }
 
@@ -1160,6 +1161,14 @@ func (z *renewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RoundTrip, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundTrip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1178,7 +1187,7 @@ func (z *renewRequest) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint32Size)) + msgp.DurationSize
 	return
 }
 

@@ -118,6 +118,7 @@ func (g *Grantor) serveRenew(_ context.Context, _ creds.Identity, req *renewRequ
 		}
 		digest = digestWith(digest, terms[i])
 	}
+	s.roundTrip = min(req.RoundTrip, longestRoundTrip)
 	s.contacts, reply.Poll = req.Contacts, slices.ContainsFunc(s.notices, func(n *notice) bool { return n.away == nil })
 	s.mu.Unlock()
 	if digest != req.Digest {

@@ -14,9 +14,11 @@ import (
 // A holder that keeps changes waiting is suspended: its terms run out, and for a while it gets only the leases that
 // its pages need. It reads the rest from the owners, and so slows only itself.
 const (
-	// A confirmation is slow if it takes slowConfirmation, and outlierFactor times as long as the typical one.
+	// A confirmation is slow if it takes slowConfirmation, and outlierFactor times as long as the typical one. A far
+	// holder also has nearly two of its own round trips, up to longestRoundTrip. It needs two only for a file that it has open.
 	slowConfirmation = 100 * time.Millisecond
 	outlierFactor    = 8
+	longestRoundTrip = 400 * time.Millisecond
 	// The time that changes wait for slow ones adds up, less one part in debtLeak of all time. mostDebt is more than a
 	// single pause can cost.
 	debtLeak = 20
@@ -35,7 +37,8 @@ var RuleSuspendSlow = rule.Declare("a holder that is slow to confirm gets no lea
 
 // standing is how a holder has confirmed. The session's lock guards it.
 type standing struct {
-	name       string // as an operator knows the client
+	name       string        // as an operator knows the client
+	roundTrip  time.Duration // as of its last heartbeat
 	debt       time.Duration
 	chargedTo  clock.Instant
 	suspension time.Duration // the length of the latest
@@ -64,7 +67,7 @@ func (n *notice) charge() {
 	} else {
 		g.slow.typical.Add(-int64(min(step, typical)))
 	}
-	if took < max(slowConfirmation, outlierFactor*typical) || s.suspended(now) {
+	if took < max(slowConfirmation, outlierFactor*typical, s.roundTrip*7/4) || s.suspended(now) {
 		return
 	}
 	// Notices that were open together count once.

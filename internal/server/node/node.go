@@ -367,7 +367,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	}
 	p.host = shard.NewHost(shard.Options{
 		Self: boot, Journal: p.journal, Grantor: p.grantor, Tier: p.tier, Cache: p.cache, Router: p.router,
-		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes,
+		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes, WatchBytes: 3 * o.BacklogBytes,
 		Server: p.server, Peers: peers, Clock: o.Clock, Calendar: n.calendar, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
 		RecordLife: p.life.Record, RunJob: runJob,
 		BucketFails: func() bool { return p.outage.bucketFails(o.Clock.Now(), p.tier) || n.member.WithoutBucket() },

@@ -58,6 +58,8 @@ type Options struct {
 	FlushAfter time.Duration
 	// OverlayBytes and PackBytes lower the memory for metadata that awaits a checkpoint, and for packs under way. Zero does not.
 	OverlayBytes, PackBytes int64
+	// WatchBytes bounds the memory for watches, apart from their inodes and notes. Zero means 1 GiB.
+	WatchBytes int64
 	// RecordLife is watermark.LifeRecorder.Record.
 	RecordLife func(context.Context, *config.Config) error
 	// RunJob runs clones and removals. Without it they wait for another owner.
@@ -98,7 +100,7 @@ type Host struct {
 	serving       [ident.MaxShards]atomic.Pointer[owner]
 
 	stalledWrites atomic.Int64
-	watched       atomic.Int64 // It counts against mostWatched.
+	watched       watchLoad
 
 	mu sync.Mutex
 	// assignments has, for each shard, the newest segment that this node has been given, while that one may serve.

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,13 +17,16 @@ import (
 )
 
 const (
-	// mostWatched bounds the inodes and notes of all of a node's watches, each of which takes about 100 bytes.
+	// mostWatched bounds the inodes of all of a node's watches, each of which takes about 100 bytes.
 	mostWatched = 2_000_000
-	watchCost   = 16 // A watch itself counts as so many.
-	// A watch is forgotten if it has more notes than mostNotes, or its watcher has been silent for keepWatchFor.
-	mostNotes     = 1 << 16
-	keepWatchFor  = 30 * time.Second
-	awaitWatchFor = 10 * time.Second
+	// A watch takes watchBytes with the goroutine of its AwaitWatch, and a note takes noteBytes.
+	watchBytes, noteBytes = 8 << 10, 100
+	usualWatchBudget      = 1 << 30
+	// A watch is forgotten if it has more notes than mostNotes, or than fewNotes while the node has too many, or if its watcher
+	// has been silent for keepWatchFor.
+	mostNotes, fewNotes = 1 << 16, 256
+	keepWatchFor        = 30 * time.Second
+	awaitWatchFor       = 10 * time.Second
 )
 
 // watches answers fsop.Watch for one owner, whose mu guards it. A row is noted when its change becomes visible.
@@ -31,6 +36,15 @@ type watches struct {
 }
 
 func (all *watches) has(ino ident.Ino) bool { return len(all.byInode[ino]) > 0 }
+
+// watchLoad counts what all of a node's watches take. Notes have a bound of their own, so that a watch which is forgotten for its
+// notes has room to begin again.
+type watchLoad struct{ watches, inodes, notes atomic.Int64 }
+
+func (h *Host) mostWatches() int64 { return cmp.Or(h.WatchBytes, usualWatchBudget) / watchBytes }
+
+// mostNoted takes a quarter as much again as the watches themselves.
+func (h *Host) mostNoted() int64 { return cmp.Or(h.WatchBytes, usualWatchBudget) / 4 / noteBytes }
 
 type watchID struct {
 	client ident.Client
@@ -45,10 +59,9 @@ type watch struct {
 	notes []note
 	noted map[note]struct{}
 	// due is closed exactly while there are notes, and once the watch is forgotten.
-	due     chan struct{}
-	expiry  *time.Timer
-	unhook  func() bool
-	charged int64 // against mostWatched
+	due    chan struct{}
+	expiry *time.Timer
+	unhook func() bool
 }
 
 // note is an inode, or a name in it.
@@ -80,7 +93,11 @@ func (o notifier) notePublished(r *commit.Record) {
 	for key := range r.Keys {
 		ino, name := namespace.SubjectOf(key)
 		for _, w := range o.watches.byInode[ino] {
-			if w.add(note{ino, name}) && (!o.charge(w, 1) || len(w.notes) > mostNotes) {
+			if !w.add(note{ino, name}) {
+				continue
+			}
+			// A watcher that keeps up has few notes, and does not pay for those that do not.
+			if crowded := o.host.watched.notes.Add(1) > o.host.mostNoted(); len(w.notes) > mostNotes || crowded && len(w.notes) > fewNotes {
 				overfull = append(overfull, w)
 			}
 		}
@@ -115,12 +132,6 @@ func (w *watch) takeNotes() []note {
 	return taken
 }
 
-// charge reports whether the node is still within its bound.
-func (o notifier) charge(w *watch, count int) bool {
-	w.charged += int64(count)
-	return o.host.watched.Add(int64(count)) <= mostWatched
-}
-
 // begin makes an empty watch in the place of any with that id. The caller holds o.mu.
 func (o notifier) begin(id watchID) *watch {
 	if old := o.watches.byID[id]; old != nil {
@@ -137,7 +148,7 @@ func (o notifier) begin(id watchID) *watch {
 	}
 	w.expiry, w.unhook = time.AfterFunc(keepWatchFor, end), context.AfterFunc(o.ctx, end)
 	o.watches.byID[id] = w
-	o.charge(w, watchCost)
+	o.host.watched.watches.Add(1)
 	return w
 }
 
@@ -154,7 +165,8 @@ func (o notifier) forget(w *watch) {
 	}
 	w.expiry.Stop()
 	w.unhook()
-	o.charge(w, -int(w.charged))
+	o.host.watched.watches.Add(-1)
+	o.host.watched.notes.Add(-int64(len(w.notes)))
 	if delete(o.watches.byID, w.id); len(o.watches.byID) == 0 {
 		o.watches = watches{} // A map never shrinks.
 	}
@@ -165,7 +177,7 @@ func (o notifier) drop(w *watch, ino ident.Ino) {
 		return
 	}
 	delete(w.inodes, ino)
-	o.charge(w, -1)
+	o.host.watched.inodes.Add(-1)
 	if others := slices.DeleteFunc(o.watches.byInode[ino], func(other *watch) bool { return other == w }); len(others) > 0 {
 		o.watches.byInode[ino] = others
 	} else {
@@ -196,16 +208,19 @@ func (o notifier) advance(req *fsop.WatchRequest) (token uint64, notes []note, _
 	} else if req.End {
 		o.forget(w)
 		return 0, nil, nil
+	} else if req.Token == 0 && o.host.watched.watches.Load() > o.host.mostWatches() {
+		o.forget(w)
+		return 0, nil, syscall.ENOSPC
 	}
 	for _, ino := range req.Unfollow {
 		o.drop(w, ino)
 	}
 	notes = w.takeNotes()
-	o.charge(w, -len(notes))
+	o.host.watched.notes.Add(-int64(len(notes)))
 	for _, ino := range req.Follow {
 		if _, has := w.inodes[ino]; !has {
 			w.inodes[ino], o.watches.byInode[ino] = struct{}{}, append(o.watches.byInode[ino], w)
-			if !o.charge(w, 1) {
+			if o.host.watched.inodes.Add(1) > mostWatched {
 				o.forget(w)
 				return 0, nil, syscall.ENOSPC
 			}

@@ -107,7 +107,7 @@ func (c *calls) take(s *shard) {
 	}
 	c.start(s, &s.taking, func() (err error) {
 		if reply, err = c.notes.Take(c.ctx, req); errors.Is(err, syscall.ENOSPC) {
-			err = fmt.Errorf("%w: a node has no room for more watched files, so end other watchers or choose a smaller part of the tree", ErrTooMany)
+			err = fmt.Errorf("%w: a node has no room for more watchers or watched files, so end other watchers, choose a smaller part of the tree, or give the nodes more memory", ErrTooMany)
 		}
 		return err
 	}, func() {
