@@ -150,6 +150,18 @@ var inferences = map[string]func(t *testing.T, a, b folder){
 		}
 		wantEqual(t, "the names", fmt.Sprint(slices.Sorted(slices.Values(names))), fmt.Sprint(slices.Sorted(maps.Keys(want))))
 	},
+	// A loop over a small folder would meet its own output.
+	"a listing that has reached its end stays there": func(t *testing.T, a, b folder) {
+		a.write("first", "")
+		dir := b.open(".", os.O_RDONLY)
+		wantEqual(t, "the entries", len(readEntries(t, dir)), 3)
+		for i := range 40 {
+			a.write(fmt.Sprint("later", i), "")
+		}
+		wantEqual(t, "the entries after the end", len(readEntries(t, dir)), 0)
+		seek(t, int(dir.Fd()), 0, unix.SEEK_SET)
+		wantEqual(t, "the entries after rewinddir", len(readEntries(t, dir)), 43)
+	},
 	// A walk along a file goes on after each lock that it is told of.
 	"F_GETLK names a holder's lowest lock": func(t *testing.T, a, b folder) {
 		holder := a.open("file", os.O_RDWR|os.O_CREATE)
