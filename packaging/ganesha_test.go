@@ -95,6 +95,14 @@ func TestGaneshaListsAFolderWhileFramesArePublished(t *testing.T) {
 	beside(t, 200, func(i int) error { return worker.publish(fmt.Sprint(i), "frame") }, func() error { return artist.list("") })
 }
 
+func TestGaneshaListsAFolderWhileAFileThereIsRemoved(t *testing.T) {
+	_, worker, artist := withGanesha(t, false)
+	lockAndUnlock := func(int) error {
+		return errors.Join(worker.write("job.lock", "mine"), os.Remove(worker.path("job.lock")))
+	}
+	beside(t, 300, lockAndUnlock, func() error { return artist.listWithSizes("") })
+}
+
 func TestAnOpenFileOutlivesItsNameThroughGanesha(t *testing.T) {
 	cluster, worker, artist := withGanesha(t, false)
 	administer(t, cluster, "echo old > rock")

@@ -3,6 +3,7 @@ package packaging_test
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"path"
@@ -23,6 +24,7 @@ func (s nfsStatus) Error() string { return fmt.Sprintf("NFS's status %d", uint32
 
 const (
 	nfsAccess  nfsStatus = 13
+	nfsDelay   nfsStatus = 10008
 	nfsDenied  nfsStatus = 10010
 	nfsNoGrace nfsStatus = 10033
 
@@ -100,6 +102,15 @@ func (c *nfsConn) at(name string, operation ...any) ([]byte, error) {
 func (c *nfsConn) list(name string) error {
 	_, err := c.at(name, opList, [16]byte{}, 1<<16, 1<<16, 1, 1<<1)
 	return err
+}
+
+// listWithSizes is what `ls -l` does. It asks again when it is told to, as any client must.
+func (c *nfsConn) listWithSizes(name string) error {
+	for {
+		if _, err := c.at(name, opList, [16]byte{}, 1<<16, 1<<16, 1, 1<<1|1<<4); !errors.Is(err, nfsDelay) {
+			return err
+		}
+	}
 }
 
 type nfsFile struct {

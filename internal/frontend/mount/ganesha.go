@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -62,9 +64,11 @@ func inGaneshasTerms(r *request, err error) error {
 }
 
 // ganeshasListing has the entries of the last READDIR by one of Ganesha's threads. That thread then looks each name up, and
-// Ganesha 6.5 and older end the whole listing if one is missing.
+// Ganesha 6.5 and older end the whole listing if one is missing. After each look-up, 4.3 opens the file by its handle for its attributes,
+// and fails the listing if that is stale.
 type ganeshasListing struct {
-	entries sync.Map // an fsop.Entry for each slot
+	entries  sync.Map      // an fsop.Entry for each slot
+	unopened atomic.Uint64 // the inode that the listing has last looked up, until the thread's next open
 }
 
 // begin returns what takes in the entries of a READDIR, or nil if its caller is not Ganesha.
@@ -73,18 +77,19 @@ func (l *ganeshasListing) begin(r *request, dir *node) func(fsop.Cookie, fsop.En
 		return nil
 	}
 	l.entries.Clear()
+	l.unopened.Store(0)
 	return func(cookie fsop.Cookie, entry fsop.Entry) { l.entries.Store(slot{dir, cookie}, entry) }
 }
 
 // complete amends a look-up that is part of the listing, if its name has gone since. It finds the file that was listed, or
 // else fails with EBUSY, upon which the client lists again. A folder will not do, since the kernel would move that back.
 func (l *ganeshasListing) complete(r *request, client *fsclient.Client, at slot, found *fsclient.Found) error {
-	if found.Ino != 0 {
-		return nil
-	}
 	stored, _ := l.entries.Load(at)
 	entry, listed := stored.(fsop.Entry)
 	if !listed || !r.Thread().LooksWhereItLists(r.Context()) {
+		return nil
+	}
+	if l.unopened.Store(uint64(cmp.Or(found.Ino, entry.Ino))); found.Ino != 0 {
 		return nil
 	}
 	if inode, _, err := client.Stat(r.Context(), entry.Ino); err != nil || inode.IsDir() {
@@ -92,4 +97,39 @@ func (l *ganeshasListing) complete(r *request, client *fsclient.Client, at slot,
 	}
 	*found = fsclient.Found{Entry: entry}
 	return nil
+}
+
+// listedHandle is that of an open by which a listing gets a removed file's attributes. Nothing can be read or locked through it.
+const listedHandle = ownHandle - 2
+
+// opensListed reports whether a request is the one open of an inode that its thread's listing is due.
+func (ns *names) opensListed(r *request, n *node) bool {
+	known, _ := ns.trails.Load(r.Thread())
+	t, _ := known.(*trail)
+	if t == nil {
+		return false
+	}
+	due := t.listing.unopened.Swap(0) == uint64(n.ino)
+	in, _ := fusedev.Parse[fuse.OpenIn](r)
+	return due && r.Op() == fusedev.Open && in.Flags&unix.O_ACCMODE == unix.O_RDONLY
+}
+
+func replyListedHandle(r *request) {
+	r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: listedHandle, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}))
+}
+
+// answerListedHandle reports whether the request was about such a handle.
+func answerListedHandle(r *request) bool {
+	switch op := r.Op(); op {
+	case fusedev.Read, fusedev.Lseek, fusedev.Fsync, fusedev.Getlk, fusedev.Setlk, fusedev.Setlkw, fusedev.Flush, fusedev.Release:
+		if handleID(r) != listedHandle {
+			return false
+		} else if op == fusedev.Flush || op == fusedev.Release {
+			r.Reply(nil)
+		} else {
+			r.Fail(unix.ESTALE)
+		}
+		return true
+	}
+	return false
 }
