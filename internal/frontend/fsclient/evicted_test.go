@@ -101,3 +101,19 @@ func TestAScratchFileThatIsClosedInAnEvictionIsRefundedAfterIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEvictedClientsReadFailsAtOnce(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		f := p.create(ctx, "plate", randomBytes(fsop.MaxIO))
+		p.want(p.cluster.Admin().Flush(ctx, nil), nil)
+		inode, _, err := p.b.Stat(ctx, f.Ino())
+		p.want(err, nil)
+		p.evictWhile(ctx, func() {
+			began := time.Now()
+			_, err := p.b.Open(f.Ino()).ReadVersion(ctx, &inode, make([]byte, 10), 0)
+			if p.want(err, syscall.EACCES); time.Since(began) > time.Second {
+				p.Errorf("the refusal took %v", time.Since(began))
+			}
+		})
+	})
+}

@@ -28,6 +28,11 @@ func (fs *fileSystem) logWaits(stuck func(calls int)) {
 			began = 0
 		case len(waits) > 0 && (began == 0 || now.Sub(logged) >= logWaitsEvery):
 			oldest, ino := waits[0], fs.inoOf(waits[0].Node)
+			if past := fs.snapshots.nodes.node(oldest.Node); past != nil {
+				ino = past.Ino
+			} else if isPast(oldest.Node) { // It is the list of snapshots.
+				ino = fs.rootIno
+			}
 			if logged = now; began == 0 {
 				began = now.Add(-oldest.For)
 			}

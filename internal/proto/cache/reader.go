@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,8 @@ func NewReader(options ReaderOptions) *Reader {
 }
 
 // Read returns bytes of a chunk, verified, and fewer only at its end. Nobody may change them. It fails with wire.Stale if
-// the name is outdated and no cache has it, and with wire.Corrupt if there is no good copy. Otherwise it tries until ctx ends.
+// the name is outdated and no cache has it, with wire.Corrupt if there is no good copy, and with wire.Denied if the client is
+// shut out. Otherwise it tries until ctx ends.
 func (r *Reader) Read(ctx context.Context, name chunk.Name, offset, length int) ([]byte, error) {
 	return r.Borrow(ctx, name, offset, length, nil)
 }
@@ -77,7 +79,7 @@ func (r *Reader) Borrow(ctx context.Context, name chunk.Name, offset, length int
 	backoff := retry.Backoff{First: firstBackoff, Longest: longestBackoff, Random: r.options.Random}
 	for {
 		data, err := r.round(ctx, &read)
-		if err == nil || final(err) {
+		if err == nil || final(err) || wire.Is(err, wire.Denied) {
 			return data, err
 		}
 		r.options.Router.Refresh()
@@ -114,10 +116,12 @@ type reading struct {
 	lent                *wire.Lent // nil, or set by each call
 }
 
+// round fails with wire.Denied only if no node that has answered says otherwise, since one may have an old configuration.
 func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err error) {
 	request, hash := &read.request, placeHash(read.request.Name)
 	err = errNoCacheNode
 	var failed shunned
+	var denial, other error
 	for tried := make([]string, 0, nodesPerRound); len(tried) < nodesPerRound && ctx.Err() == nil; {
 		var node *member
 		if node, request.Spread = r.choose(hash, tried, failed); node == nil {
@@ -152,11 +156,16 @@ func (r *Reader) round(ctx context.Context, read *reading) (data []byte, err err
 				return nil, wire.Errorf(wire.Corrupt, "%v", err)
 			}
 		}
+		if wire.Is(err, wire.Denied) {
+			denial = err
+		} else if route.IsAnswer(err) {
+			other = err
+		}
 		failed.note(node, err)
 		tried = append(tried, node.addr)
 		read.failures++
 	}
-	return nil, err
+	return nil, cmp.Or(other, denial, err)
 }
 
 // ask makes one call, and verifies any bytes that it brings.
