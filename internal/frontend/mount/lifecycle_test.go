@@ -289,7 +289,6 @@ func TestACallThatIsGivenUpAfterThreePanicsLastsUntilItsChangeIsOver(t *testing.
 }
 
 func TestAMountThatIsKilledInItsOwnCallExits(t *testing.T) {
-	knownbug.Open(t, "X47", "whether the mount exited by itself is false")
 	needRoot(t)
 	a, b := twoMounts(t, mount.RuleNoGates)
 	a.write("file", "old")
@@ -302,8 +301,26 @@ func TestAMountThatIsKilledInItsOwnCallExits(t *testing.T) {
 		_, err := os.Lstat(gate + ".reached")
 		return err == nil
 	})
-	stuck := time.AfterFunc(3*time.Second, func() { _ = unix.Unmount(b.dir, unix.MNT_FORCE|unix.MNT_DETACH) })
-	b.signal(t, unix.SIGKILL)
-	_ = b.process.Wait() // It was killed.
-	wantEqual(t, "whether the mount exited by itself", stuck.Stop(), true)
+	b.wantToExitAtAKill()
+}
+
+func (f folder) wantToExitAtAKill() {
+	unmount := func() { _ = unix.Unmount(f.dir, unix.MNT_FORCE|unix.MNT_DETACH) }
+	defer unmount()
+	stuck := time.AfterFunc(3*time.Second, unmount)
+	f.signal(f.t, unix.SIGKILL)
+	_ = f.process.Wait() // It was killed.
+	wantEqual(f.t, "whether the mount exited by itself", stuck.Stop(), true)
+}
+
+// The look-up has the folder's lock, for which the end of a kept name waits.
+func TestAMountThatIsKilledInANotificationExits(t *testing.T) {
+	knownbug.OnRequest(t, "X47") // It needs a kernel that keeps names.
+	a, b := keeping(t)
+	lib := int(b.open("lib", os.O_RDONLY).Fd())
+	b.missUntilKept("lib/plugin.so")
+	b.heldUp(mount.AtLookup, "slow", func() error { return unix.Faccessat(lib, "slow", unix.F_OK, 0) })
+	a.write("lib/plugin.so", "")
+	time.Sleep(time.Second)
+	b.wantToExitAtAKill()
 }

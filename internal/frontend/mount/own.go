@@ -170,6 +170,9 @@ func (calls *selfCalls) sizeOf(own, sync int) (uint64, error) {
 	return stat.Size, err
 }
 
+// lockWaiters wait behind jobs' calls, which no signal ends. They lack the device, so that it is closed if the mount is killed.
+var lockWaiters thread.Pool
+
 // awaitInodeLock makes a call that takes the inode's lock in the kernel, and is then refused. It reports false if the
 // kernel may have the inode, and the mount cannot reach it.
 func (calls *selfCalls) awaitInodeLock(n *node) (locked bool) {
@@ -182,7 +185,7 @@ func (calls *selfCalls) awaitInodeLock(n *node) (locked bool) {
 	calls.ownCalls.Add(1)
 	defer calls.ownCalls.Add(-1)
 	path := pathOf(own)
-	err = n.ends.queue(func() error { return unix.Removexattr(path, "system.shoal") })
+	lockWaiters.Do(func() { err = n.ends.queue(func() error { return unix.Removexattr(path, "system.shoal") }) })
 	if errors.Is(err, unix.EROFS) && !shunned && !calls.client.Facts().ReadOnly { // programs may still write through a bind mount
 		calls.conn.ShunsDir.Store(true)
 		return calls.awaitInodeLock(n)
