@@ -25,3 +25,7 @@ Each row is one run on three cores. [M26](M26-zeros-past-the-end-after-a-lapse.m
 **Test.** `mount.TestUnseenAppendsGoOnWhileTheirLogIsSentAndEmptied` fails without the fix. It runs only on request.
 
 **It is open again.** The check of costly tests before 0.6.0 failed it, with a call of 10.2 s. On six cores under Linux 7.3, in turn, the longest calls were 20.9, 16.4 and 13.8 s on 0.5.0, and 19.5, 19.2 and 15.4 s on 0.6.0. So it is no regression, and the fix is not enough on that machine. Why was not traced.
+
+**The trace (F215).** A tester, a model, found a queue and no single stall. Each append waits for the inode's lock behind all the others, and each of those waits for the sender's page, three or four times for 50 ms.
+The wait of 500 ms also stays wherever another mount has appended since the truncation. The longest call took 4.7 s with 64 appenders, and 13 to 16 s with 256.
+Skipping only the repeated waits changed nothing. Skipping the 50 ms altogether gave 7.6 and 9.5 s. That was not kept, since it should give more copies EINTR, and the stall would still grow with the appenders.

@@ -140,6 +140,7 @@ type purpose int
 const (
 	forTile    purpose = iota // or for any other read out of order
 	forInOrder                // a read that follows all the bytes before it
+	forPage                   // such a read of one page for a kernel, which asks for more if more is of use
 	forAhead                  // nobody reads it yet
 )
 

@@ -131,6 +131,9 @@ func (f *File) readCached(ctx context.Context, inode *fsop.Inode, buf []byte, of
 
 	// Both parts and the read-ahead are started before any is waited for.
 	why := f.stream.purposeOf(offset)
+	if why == forInOrder && len(buf) <= chunk.PageSize && f.stream.isPaged() {
+		why = forPage
+	}
 	first, err := f.client.want(ctx, inode, offset, split, why, held)
 	if err != nil {
 		return nil, err

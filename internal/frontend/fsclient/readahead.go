@@ -125,6 +125,12 @@ func (s *stream) ran(bytes uint64) bool {
 	return s.run >= bytes
 }
 
+func (s *stream) isPaged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.paged
+}
+
 // purposeOf returns that of the next read.
 func (s *stream) purposeOf(offset uint64) purpose {
 	s.mu.Lock()

@@ -51,7 +51,6 @@ func keepAppending(t *testing.T, log *os.File) context.Context {
 }
 
 func TestAMappingOfABusyLogKeepsUpWithANarrowLink(t *testing.T) {
-	knownbug.OnRequest(t, "M37") // It takes a minute.
 	const size = 3 << 20
 	a, b := twoMounts(t, mount.RuleWideLinks)
 	a.write("log", strings.Repeat("x", size))
@@ -59,5 +58,16 @@ func TestAMappingOfABusyLogKeepsUpWithANarrowLink(t *testing.T) {
 	busy := keepAppending(t, a.open("log", os.O_WRONLY|os.O_APPEND))
 	if must(t, os.WriteFile(t.TempDir()+"/copy", view, 0o644)); busy.Err() != nil {
 		t.Error("the copy ended only once the appends had")
+	}
+}
+
+func TestAPageOfABusyLogComesHoweverSlowEachReadIs(t *testing.T) {
+	knownbug.OnRequest(t, "M37") // It takes a minute.
+	a, b := twoMounts(t, mount.RuleWideLinks, mount.RuleQuickPages)
+	a.write("log", strings.Repeat("x", 1<<16))
+	_, view := b.mapFile("log", os.O_RDONLY, 1<<16)
+	busy := keepAppending(t, a.open("log", os.O_WRONLY|os.O_APPEND))
+	if must(t, os.WriteFile(t.TempDir()+"/copy", view[:1], 0o644)); busy.Err() != nil {
+		t.Error("the fault ended only once the appends had")
 	}
 }
