@@ -18,6 +18,15 @@
 - A caller gives a connection up only if it has accepted nothing for 10 s.
 - [F203](F203-unsaved-writes-hold-up-the-farm.md) keeps the amount small.
 
+**The second round.** A tester, a model, still lost writes behind a queue of 256 KiB on a link that fell to 0.5 Mbit/s, in 6 runs of 6, and beside the workstation's own reads on a thin downlink.
+The first fix had changed only the holder. Its renewals and pleas did not get through in time, their connections were given up after 3 s, and its answers queued behind replies to reads.
+
+- The owner now goes by what it sees. It breaks no lease with unsaved writes until 10 s after its node has last received a run of late frames from the holder.
+- While it has such writes and its link is full, a client keeps a silent connection for 30 s more.
+- Those writes have a connection of their own to each node, which is dialled beside the request for the lease. Only they count as a stop's progress, so other jobs cannot keep a stop from ending.
+
+Each of the two cases then lost nothing in two runs.
+
 **Cost.** After a sudden fall of the link's speed, others wait for what was promised before: 45 s in the case above, which was as long as the fall lasted. No design bounds both that wait and the loss. A worker that loses only its large packets still lapses.
 
-**Tests.** `TestAWriterOnAThinLinkKeepsItsRecalledLease`, `TestAStopsPatienceCountsFromTheLastProgress`, `TestAStopMayLastForAsLongAsItSaves` and `TestOnlyACallerWaitsForAPeerThatTakesBytesSlowly`.
+**Tests.** `TestAWriterOnAThinLinkKeepsItsRecalledLease`, `TestAWriterBehindADeepQueueKeepsItsRecalledLease`, `TestAStopsPatienceCountsFromTheLastProgress`, `TestAStopMayLastForAsLongAsItSaves` and `TestOnlyACallerWaitsForAPeerThatTakesBytesSlowly`.

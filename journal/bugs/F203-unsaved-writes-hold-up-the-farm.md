@@ -23,8 +23,12 @@ without it each `stat` waited about a second, but an `ls -l` of eight busy files
 | 8 files in writes of 16 KiB at 2 Mbit/s | | 2.9 s |
 | 4 files in writes of 128 KiB at 0.5 Mbit/s | | 4.1 s |
 
+A tester, a model, then saw looks of 17 to 20 s at a steady 1 Mbit/s, behind eight ordinary writes of a megabyte. With a connection of their own for unsaved writes that is 6.1 s, since those still share the link.
+Beside twelve readers on a downlink of 0.5 Mbit/s a look still takes 11 to 20 s, against 35. Nothing holds a mount's reads back for a recall.
+
 **Cost.** After a pause the bound must grow again, and it doubles with each commit. On a fast link, 16 MiB from an idle mount took 0.65 s in place of 0.55 in writes of 4 KiB, 0.17 in place of 0.12 in writes of 128 KiB, and 0.15 in place of 0.13 in writes of 1 MiB.
 Those are medians of seven alternating runs on four crowded cores. A distant workstation pays up to six more round trips for a frame.
 
 **Tests.** `TestAMountThatSavesNothingSoonPromisesNothing`, `TestTheBoundOnUnsavedBytesIsAboutASecondsWorth`, `TestNothingIsPromisedDuringALongRecall`, and the two of `TestARecalledFileGoesFirst`.
-`TestAQuotaLeavesAPrefixOfTheUnsavedWrites` holds all saves back while it writes 2 MiB. It now leaves the pacing out by its rule, and keeps its writes and its checks.
+`TestAQuotaLeavesAPrefixOfTheUnsavedWrites` holds all saves back while it writes 2 MiB. It now leaves the pacing out by its rule, and keeps its writes and its checks. So does `TestASalvageDoesNotMendAFileThatHasLostAnUnsavedWrite`.
+`TestAQuotaLeavesAPrefixOfPacedWrites` has the pacing on, and `TestAnUnsavedWriteWaitsBehindNoOrdinaryOne` shows the separate connection.

@@ -71,6 +71,7 @@ type Client struct {
 	goroutines sync.WaitGroup
 	workers    workers
 	flow       flowMeter
+	uplink     uplink
 
 	mu      sync.RWMutex
 	conns   map[endpoint]*clientConn // being dialled, or established

@@ -86,7 +86,6 @@ func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *
 	c := &clientConn{addr: addr, clock: clock, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
 	c.goroutines, c.timeout, c.onTick = goroutines, callerTimeout, c.endOverdue
 	c.stamp, c.noteStamp, c.onReassurance = c.deadline, c.noteReading, c.noteReassurance
-	c.onCrawl = func() { c.flow.crawledAt.Store(int64(c.clock.Now())) }
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {
 			if !call.lingers {

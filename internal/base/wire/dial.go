@@ -106,7 +106,7 @@ func (c *Client) findOrDial(to endpoint) (conn *clientConn, started bool) {
 	}
 	conn = newClientConn(to.addr, c.clock, &c.goroutines)
 	conn.onNotice, conn.onSilence = c.onNotice, func() { tell(&c.onSilence, to.addr) }
-	conn.workers = &c.workers
+	conn.workers, conn.isPatient, conn.onCrawl = &c.workers, c.isPatient, func() { c.noteCrawl(to.lane) }
 	conn.life, conn.abort = context.WithCancelCause(c.ctx)
 	c.conns[to] = conn
 	via := c.detours[to.addr]

@@ -14,11 +14,8 @@ import (
 // Flow counts the bytes that have passed through sockets. It leaves out small messages, which fill no link.
 type Flow struct{ Sent, Received uint64 }
 
-// flowMeter keeps the Flow of a server's or a client's links, and a client's CrawledAt.
-type flowMeter struct {
-	sent, received atomic.Uint64
-	crawledAt      atomic.Int64
-}
+// flowMeter keeps the Flow of a server's or a client's links.
+type flowMeter struct{ sent, received atomic.Uint64 }
 
 func (m *flowMeter) read() Flow { return Flow{m.sent.Load(), m.received.Load()} }
 

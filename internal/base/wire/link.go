@@ -30,6 +30,8 @@ type link struct {
 	onCrawl func()
 	// isBehind, if set, reports whether the frame that is arriving was queued long ago.
 	isBehind func() bool
+	// isPatient, if set, reports whether a full link explains the peer's silence. mu is held.
+	isPatient func() bool
 	// stamp gives each frame its stamp as it is queued, and noteStamp sees each that arrives.
 	stamp     func() clock.Instant
 	noteStamp func(header)
@@ -67,6 +69,7 @@ type link struct {
 	watch       *time.Timer
 	watching    bool
 	silent      int  // ticks
+	excused     int  // ticks of silence that have not been counted
 	gaveUp      bool // a caller has given up since the last tick and the last reply
 }
 

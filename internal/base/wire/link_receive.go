@@ -22,7 +22,7 @@ func (l *link) receive(handle func(header) error) error {
 				l.onCrawl()
 			}
 		case h.kind == framePing:
-			l.pong(0)
+			l.pong(l.kindOfPong())
 		default:
 			err = handle(h)
 		}
@@ -79,10 +79,8 @@ func (l *link) acknowledge(received int) {
 	if l.unacknowledged += received; l.unacknowledged < recordSize {
 		return
 	}
-	var call callID
-	if l.isBehind != nil && l.isBehind() {
-		call = behindCall
-	} else if l.unacknowledged < 4*recordSize {
+	call := l.kindOfPong()
+	if call != behindCall && l.unacknowledged < 4*recordSize {
 		return
 	}
 	l.unacknowledged = 0
@@ -90,6 +88,13 @@ func (l *link) acknowledge(received int) {
 		l.acknowledgedAt = time.Now()
 		l.pong(call)
 	}
+}
+
+func (l *link) kindOfPong() callID {
+	if l.isBehind != nil && l.isBehind() {
+		return behindCall
+	}
+	return 0
 }
 
 // pong adds nothing while an earlier one is still queued.

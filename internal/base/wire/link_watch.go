@@ -9,6 +9,9 @@ import (
 // itself paused does not blame its peers.
 const watchTick = 500 * time.Millisecond
 
+// mostExcused is how many more ticks a patient caller waits.
+const mostExcused = 60
+
 // timeout says after how many silent ticks a peer is pinged, and after how many it is given up.
 type timeout struct {
 	ping, giveUp int
@@ -48,8 +51,13 @@ func (l *link) tick() {
 	switch {
 	case ponged, heard && !l.timeout.needsPong, l.timeout.pausesReading && l.room != nil:
 		l.silent = 0
+	case !heard && l.silent == l.timeout.giveUp-1 && l.excused < mostExcused && l.isPatient != nil && l.isPatient():
+		l.excused++
 	case !heard:
 		l.silent++
+	}
+	if l.silent == 0 {
+		l.excused = 0
 	}
 	silent := l.silent
 	l.watching = l.failure == nil && (silent > 0 || l.gaveUp || l.expectsReply())

@@ -37,6 +37,8 @@ const (
 	Background
 	// Probe carries the messages that test a way, so that no other waits behind one that is lost.
 	Probe
+	// Saving carries the writes that a mount has answered already, so that they wait behind no other and no read.
+	Saving
 	// Wide is the first of WideLanes, over which large writes and their copies are spread.
 	Wide
 	// Stream is the first of StreamLanes, over which long reads are spread. No write's answer then waits behind them.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
@@ -34,6 +35,11 @@ type serverConn struct {
 
 	deadline atomic.Int64                  // the clock.Instant until which the calls are wanted
 	renewed  atomic.Pointer[chan struct{}] // closed by the next deadline that has not passed; nil unless somebody waits
+
+	// crawledAt is when the client's frames were last behind, and had been for a while.
+	crawledAt atomic.Int64
+	// These belong to the reading goroutine, and bound the latest run of such frames.
+	firstBehind, lastBehind clock.Instant
 
 	// link.mu guards these.
 	calls    map[callID]*serverCall
@@ -64,7 +70,7 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c.socket.beforeWait, c.socket.reassure = c.sendPosted, c.reassure
 	c.tls = tls.Server(c.socket, s.tls)
 	c.goroutines, c.workers, c.timeout, c.flow = &s.goroutines, &s.workers, serverTimeout, &s.flow
-	c.stamp, c.noteStamp, c.isBehind = s.clock.Now, c.noteDeadline, c.hasFallenBehind
+	c.stamp, c.noteStamp, c.isBehind = s.clock.Now, c.noteFrame, c.hasFallenBehind
 	c.ctx = context.WithValue(context.Background(), connKey{}, c)
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {

@@ -174,7 +174,7 @@ func (d *delivery) try(ctx context.Context, addr string, payload []byte, now clo
 			return nil, err
 		}
 		defer leave()
-		lane, placed = wire.Bulk, func() { queued.sent(); leave() }
+		lane, placed = wire.Saving, func() { queued.sent(); leave() }
 	}
 	if lane != anyLane || method == fsop.ApplyWrite || method == fsop.Put {
 		method.Lane = c.writeLanes.enter(addr, lane, len(payload))

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
 // LeaseUnsaved is LeaseCall for a caller that wants to answer writes before they are saved.
 func (f *File) LeaseUnsaved(ctx context.Context, user fsop.User) (*WriteLease, error) {
+	if c, addr := f.client, f.client.router.Addr(f.ino.Shard()); addr != "" {
+		c.spawn(func() { c.wire.Connect(c.life, addr, wire.Saving) })
+	}
 	return f.leaseWrites(ctx, user, fsop.LeaseWrites{Unmapped: true, Unsaved: true})
 }
 
@@ -36,9 +40,16 @@ func (l *WriteLease) Superseded() bool { return l.superseded.Load() }
 // After any refusal but OutOfTurn, nobody can rename or link the file until its bytes change.
 func (l *WriteLease) WriteNumbered(ctx context.Context, w Numbered, data []byte) (fsop.Attr, error) {
 	defer l.Working()()
+	defer l.client.wire.BePatient()()
 	if w.Sent != nil {
 		defer w.Sent()
-		ctx = context.WithValue(ctx, queuedKey{}, &queuedWrite{l, w.Sent})
+		queued := &queuedWrite{l, w.Sent}
+		leave, err := queued.join(ctx, l.client.tickets.slots.of(l.name.Ino.Shard()).unhurried)
+		if err != nil {
+			return fsop.Attr{}, err
+		}
+		defer leave()
+		ctx = context.WithValue(ctx, queuedKey{}, queued)
 	}
 	op := &fsop.Write{Ino: l.name.Ino, Offset: w.Offset, Sum: chunk.Sum(data), Grant: l.name.Grant, Number: w.Number, After: w.After, Fresh: w.Fresh}
 	result, err := l.client.change(ctx, &fsop.Change{User: w.User, Write: op}, data)

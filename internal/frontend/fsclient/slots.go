@@ -15,6 +15,8 @@ const (
 	maxWrites = fsop.MaxSlots * 3 / 4
 	// maxWriteBacks are apart from those, since another client's write-backs may in turn be waiting for them.
 	maxWriteBacks = fsop.MaxSlots / 8
+	// maxUnhurried leaves some of those to the files that other clients wait for.
+	maxUnhurried = maxWriteBacks * 3 / 4
 )
 
 // slots are the client's places for changes in flight. Each shard has its own, so changes that wait for one shard hold
@@ -28,8 +30,8 @@ type slots struct {
 type shardSlots struct {
 	changes, writes, writeBacks chan struct{} // hold a token for each one in flight
 	taken                       [fsop.MaxSlots]bool
-	// line is held by the one unsaved write that waits for a token, unless its lease is recalled.
-	line chan struct{}
+	// unhurried holds a token for each unsaved write in flight that began before its lease was recalled.
+	unhurried chan struct{}
 	// wroteBack is the clock.Instant at which a write-back was last answered.
 	wroteBack atomic.Int64
 }
@@ -40,7 +42,7 @@ func (s *slots) of(shard ident.Shard) *shardSlots {
 	if s.byShard[shard] == nil {
 		s.byShard[shard] = &shardSlots{
 			changes: make(chan struct{}, fsop.MaxSlots), writes: make(chan struct{}, maxWrites), writeBacks: make(chan struct{}, maxWriteBacks),
-			line: make(chan struct{}, 1),
+			unhurried: make(chan struct{}, maxUnhurried),
 		}
 	}
 	return s.byShard[shard]
@@ -77,13 +79,6 @@ func acquire(ctx context.Context, tokens chan<- struct{}) error {
 func (s *slots) take(ctx context.Context, change *fsop.Change) (uint16, error) {
 	on := s.of(change.Subject().Shard())
 	quota := on.quota(change)
-	if queued, numbered := ctx.Value(queuedKey{}).(*queuedWrite); numbered {
-		leave, err := queued.join(ctx, on.line)
-		if err != nil {
-			return 0, err
-		}
-		defer leave()
-	}
 	if quota != nil {
 		if err := acquire(ctx, quota); err != nil {
 			return 0, err

@@ -42,18 +42,14 @@ func (u *uplink) noteAnswer(c *Client, shard ident.Shard, writeBack bool, bytes 
 
 // carriedAt returns when large packets were last seen to reach a node.
 func (u *uplink) carriedAt(c *Client) clock.Instant {
-	return max(clock.Instant(u.carried.Load()), c.wire.CrawledAt())
+	crawled, _ := c.wire.CrawledAt()
+	return max(clock.Instant(u.carried.Load()), crawled)
 }
 
-func (c *Client) isCrawling() bool {
-	at := c.wire.CrawledAt()
-	return at != 0 && c.clock.Now().Sub(at) < crawlsFor
-}
-
-// WritesMovedAt returns when a node was last seen to receive or to save any writes of the lease's client.
+// WritesMovedAt returns when a node was last seen to receive or to save the unsaved writes of any of the client's leases.
 func (l *WriteLease) WritesMovedAt() clock.Instant {
-	c, u := l.client, &l.client.writeLeases.uplink
-	return max(u.carriedAt(c), clock.Instant(u.wroteBack.Load()))
+	_, crawled := l.client.wire.CrawledAt()
+	return max(crawled, clock.Instant(l.client.writeLeases.uplink.wroteBack.Load()))
 }
 
 // queuedWrite is a numbered write that waits in the client, and not in a connection, so that a recalled one can pass it.
@@ -64,7 +60,7 @@ type queuedWrite struct {
 
 type queuedKey struct{}
 
-// join waits to be the first in a line, or for the recall of the write's lease. leave may be called more than once.
+// join waits for a token of a line, or for the recall of the write's lease. leave may be called more than once.
 func (w *queuedWrite) join(ctx context.Context, line chan struct{}) (leave func(), _ error) {
 	select {
 	case line <- struct{}{}:
@@ -90,9 +86,9 @@ func (w *queuedWrite) awaitTurn(ctx context.Context, addr string) (leave func(),
 		return nil, context.Cause(ctx)
 	}
 	if !w.lease.Recalled() {
-		err = c.wire.AwaitShortQueue(ctx, addr, wire.Bulk)
+		err = c.wire.AwaitShortQueue(ctx, addr, wire.Saving)
 	}
-	for err == nil && !w.lease.Recalled() && u.recalls.Load() > 0 && c.isCrawling() {
+	for err == nil && !w.lease.Recalled() && u.recalls.Load() > 0 && c.wire.Crawls(crawlsFor) {
 		err = clock.Sleep(ctx, standBackFor)
 	}
 	if err != nil {

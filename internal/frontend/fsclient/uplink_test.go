@@ -108,3 +108,41 @@ func TestARecalledFileGoesFirstAmongManySmallWrites(t *testing.T) {
 		}
 	})
 }
+
+// Nothing is answered in time, and no new connection can be made.
+func TestAWriterBehindADeepQueueKeepsItsRecalledLease(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		s := p.newSaver(ctx, 1)
+		time.Sleep(time.Second)
+		p.cluster.Net.SetSpeed("c", 64<<10)
+		var deepening sync.WaitGroup
+		defer deepening.Wait()
+		deepening.Go(func() {
+			for delay := time.Duration(0); delay <= 6*time.Second; delay += time.Second / 2 {
+				p.delay("c", delay)
+				time.Sleep(time.Second)
+			}
+			time.Sleep(30 * time.Second)
+			p.delay("c", time.Millisecond)
+		})
+		p.lookAtLast(ctx, s, 3, fsop.MaxIO)
+	})
+}
+
+func TestAnUnsavedWriteWaitsBehindNoOrdinaryOne(t *testing.T) {
+	withPair(t, func(ctx context.Context, p pair) {
+		const speed = 32 << 10
+		s := p.newSaver(ctx, 2)
+		big := s.Open(s.order[0])
+		s.order = s.order[1:]
+		time.Sleep(time.Second)
+		p.cluster.Net.SetSpeed("c", speed)
+		var ordinary sync.WaitGroup
+		defer ordinary.Wait()
+		ordinary.Go(func() { must(big.Write(ctx, root, randomBytes(fsop.MaxIO), 0)) })
+		time.Sleep(time.Second)
+		if took := p.lookAtLast(ctx, s, 1, speed/2); took > fsop.MaxIO/speed*time.Second/2 {
+			p.Errorf("a look took %v", took)
+		}
+	})
+}

@@ -74,7 +74,7 @@ func TestASalvageDoesNotMendAFileThatHasLostAnUnsavedWrite(t *testing.T) {
 	a.mkdirs("show")
 	shoal("project", "create", "/show")
 	shoal("project", "quota", "/show", "--bytes", "64KiB")
-	b := mountOf(t, c, mount.RuleSaveAtOnce)
+	b := mountOf(t, c, mount.RuleSaveAtOnce, mount.RuleKeepPace) // It promises as much as after fast writes.
 	file := b.startFrame("show/draft", os.O_WRONLY)
 	flush()
 	add(t, file, strings.Repeat("x", 256<<10))

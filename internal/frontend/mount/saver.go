@@ -134,8 +134,11 @@ func (s *saver) begin(length int) (end func(saved bool)) {
 
 // keepsPace reports whether all that is unsaved or coming will soon be saved.
 func (s *saver) keepsPace() bool {
-	return s.bytes.Load()+s.coming.Load() <= s.pace.bound(leaseClock.Now()) || !RuleKeepPace.Kept()
+	return s.bytes.Load()+s.coming.Load() <= max(s.pace.bound(leaseClock.Now()), surelyPromised()) || !RuleKeepPace.Kept()
 }
+
+// surelyPromised lets a test count on unsaved writes, however slow its machine is.
+var surelyPromised = func() int64 { return 0 }
 
 // take keeps a write for which prepare has said yes, and starts to save it. If it reports false, the write must be made as usual.
 func (s *saver) take(r *request, h *handle, w *writeCall, data []byte, offset uint64) (_ fsop.Attr, taken bool, _ error) {

@@ -17,6 +17,12 @@ var RulePromptSaves = rule.Declare("unsaved writes are sent at once")
 func HoldSaves(dir string) string { return dir + ".hold-saves" }
 
 func init() {
+	surelyPromised = func() int64 {
+		if RulePromptSaves.Kept() {
+			return 0
+		}
+		return leastOutflow
+	}
 	beforeSaving = func(fs *openFiles) {
 		for held := !RulePromptSaves.Kept(); held; {
 			time.Sleep(20 * time.Millisecond)

@@ -448,3 +448,24 @@ func TestAMountThatSavesNothingSoonPromisesNothing(t *testing.T) {
 	must(t, errors.Join(writer.Wait(), file.Close()))
 	a.wantContent("frame", "ab"+strings.Repeat(piece, 32))
 }
+
+func TestAQuotaLeavesAPrefixOfPacedWrites(t *testing.T) {
+	_, c, a, shoal := ownCluster(t)
+	a.mkdirs("show")
+	shoal("project", "create", "/show")
+	shoal("project", "quota", "/show", "--bytes", "1MiB")
+	b := mountOf(t, c, mount.RuleSaveAtOnce, mount.RulePromptSaves)
+	file, saved, piece := b.startFrame("show/draft", os.O_WRONLY), strings.Repeat("s", 928<<10), strings.Repeat("x", 64<<10)
+	add(t, file, saved)
+	must(t, file.Sync())
+	release := b.holdSaves()
+	add(t, file, piece)
+	add(t, file, piece)
+	writeAt(t, file, 0, "A") // This needs no room.
+	release()
+	wantError(t, file.Close(), unix.EDQUOT)
+	wantError(t, b.rename("show/draft", "show/frame"), unix.EDQUOT)
+	a.wantContent("show/draft", "ab"+saved+piece)
+	a.write("show/draft", "again")
+	must(t, b.rename("show/draft", "show/frame"))
+}

@@ -95,6 +95,11 @@ func (o *owner) recall(ctx context.Context, lease fsop.WriteLease) error {
 			}
 			held, pleaLeft := holding{lease.Client, lease.Ino}, o.termRemaining(fsop.WriteLeaseTerm, o.liveness.pleas[lease.Client])
 			woken, left = o.commits.Woken(), max(o.writeLeaseLeft(held, silent), min(o.writeLeaseLeft(held, pleading), pleaLeft))
+			if left <= 0 && pleading > fsop.WriteLeaseTerm { // Renewals and pleas may be stuck behind the holder's own bytes.
+				if ago, crawls := o.host.Server.SinceCrawl(lease.Client); crawls {
+					left = pleading - ago
+				}
+			}
 			if left <= 0 || !RuleCloseWaits.Kept() {
 				open = false
 				return t.BreakWrites(lease)
