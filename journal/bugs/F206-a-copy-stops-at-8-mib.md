@@ -6,15 +6,19 @@
 
 **Cause.** A request made one chain, and left its caller to ask again. The manual page allows that, but a local disk copies all.
 
-**Fix.** The request goes on, chain after chain. A refusal after some bytes gives their count, as on a disk, and a fault fails the call. To answer EOPNOTSUPP would have had the kernel copy all, but with a commit for each 64 KiB.
+**Fix.** A copy that does not fit in one chain is answered with EOPNOTSUPP, before anything is written. The kernel then copies all, in writes of 64 KiB, and releases the target's lock after each, as on ext4.
+`cp`, `mv` and `install` are known to ask again, so they keep their chains. If the mount does not recognise one, it is only slower. A copy that fits is finished in its request, also after a broken chain or a crash.
 
-A successor must know how far the copy has come. Each chain after the first leaves alone the receipt of the last piece that was made, and uses the other seven. So the furthest made receipt is always the end, and the shared memory keeps its layout.
-A slowed user is charged after each piece, and a long copy's buffer does not count against the requests that may be read.
+**What failed.** A tester, a model, broke the first two versions.
 
-The kernel holds the target's lock for the whole call, and takes no new mode meanwhile. So in our first version, another worker's `chmod` made each `stat` on the copying mount wait for the copy's end, 5 s in one run.
-The request now answers EOPNOTSUPP in that case, and the kernel copies all again in small pieces.
+| Version | Why it went |
+| --- | --- |
+| One request goes on, chain after chain (3a0ed9b1) | The kernel holds the target's lock until the reply. A `mv` of the target queued for it with its folders' locks, and stopped `ls` and every rename between folders for the whole copy. The mount hears of no such waiter. After another worker's `chmod`, each `stat` waited too. |
+| That request gives way to the kernel after a `chmod` (68b5bcc2) | The kernel begins again, so pieces landed twice, over another worker's writes. |
 
-**Cost.** Other changes of the target on the same mount wait for the call, where ext4 lets them in between pieces. `cp` of 96 MiB within a mount made 213 MiB/s (98 to 226), against 153 (132 to 223), in five alternating runs on a machine too busy to tell them apart.
-If a mount goes back to 0.6.0 in the middle of a copy, that release answers with at most 8 MiB, and its caller copies the rest again.
+To go by a length beyond the file's end would have spared every program that loops, but one that asks for "all" once is just the kind that was cut off.
 
-**Tests.** `mount.TestWhatProgramsInferHoldsOnAMount`, `TestALongCopyOutlivesCrashesAtAnyMoment`, `TestALongCopyHoldsUpNoStatAfterAnotherWorkersChmod` and `TestASuccessorCopiesNoPieceAgain`.
+**Cost.** A program other than those three copies over 8 MiB with a commit for each 64 KiB. Python copied 48 MiB at 42 MiB/s (25 to 44), against 132 (94 to 149). `cp` made 278 (207 to 367), against 214 (109 to 295).
+Those are medians and ranges of five alternating runs, with three nodes on four cores of a busy machine. On a distant link the loss is far larger, since each commit is a round trip.
+
+**Tests.** `mount.TestWhatProgramsInferHoldsOnAMount`, `TestALongCopyOutlivesCrashesAtAnyMoment`, `TestALongCopyHoldsUpNeitherAStatNorARename` and `TestASuccessorCopiesNoPieceAgain`.

@@ -115,19 +115,19 @@ func (f *File) WriteChain(ctx context.Context, user fsop.User, offset uint64, pi
 }
 
 // SettleChain withdraws the pieces that a predecessor has left unmade, and frees their receipts for others. It returns the
-// furthest piece that has been made, with its receipt, which is nil if there is none.
-func (f *File) SettleChain(ctx context.Context, pieces []*Receipt) (last Written, proof *Receipt, _ error) {
+// furthest piece that has been made, if any has.
+func (f *File) SettleChain(ctx context.Context, pieces []*Receipt) (last Written, _ error) {
 	for _, piece := range pieces {
 		written, err := f.client.SettleRepeat(ctx, piece)
 		if err != nil {
-			return Written{}, nil, err
+			return Written{}, err
 		} else if written.Bytes == 0 {
 			continue
 		} else if f.client.noteMade(&fsop.Change{Write: &fsop.Write{Ino: f.ino}}, &written.Attr); written.End > last.End {
-			last, proof = written, piece
+			last = written
 		}
 	}
-	return last, proof, nil
+	return last, nil
 }
 
 // reserveLinks waits only for the first piece's slot, since a chain that held some and waited for more could wait for ever.

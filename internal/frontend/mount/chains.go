@@ -51,15 +51,18 @@ func (c *chainRoom) release(buffer **chainBuffer) {
 	}
 }
 
+func furtherReceipts(r *request) (receipts []*fsclient.Receipt) {
+	for _, notes := range r.FurtherNotes() {
+		receipts = append(receipts, receiptIn(notes))
+	}
+	return receipts
+}
+
 // inheritChain follows the piece of a replayed write, which release 0.6.0 may have sent with later ones. It takes in those that
 // were made and withdraws the rest. It describes their requests, which are then only answered, or returns nil.
 func inheritChain(w *writeRequest, h *handle, call *writeCall, written *fsclient.Written) (*writtenAhead, error) {
-	var receipts []*fsclient.Receipt
-	for _, notes := range w.FurtherNotes() {
-		receipts = append(receipts, receiptIn(notes))
-	}
-	last, proof, err := h.SettleChain(w.Context(), receipts)
-	if proof == nil || err != nil {
+	last, err := h.SettleChain(w.Context(), furtherReceipts(w.request))
+	if last.Bytes == 0 || err != nil {
 		return nil, err
 	} else if written.Attr = last.Attr; call.plain == nil {
 		return nil, nil

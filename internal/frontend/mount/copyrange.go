@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,8 +11,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 )
 
-// copyRange answers copy_file_range with writes of up to MaxIO bytes, where the kernel would write 64 KiB at a time. It copies
-// all that is asked, chain after chain, since programs such as Java's do not ask again.
+// copyRange answers copy_file_range with a chain of writes of up to MaxIO bytes, where the kernel would write 64 KiB at a time.
+//
+// The kernel holds the target's lock until the reply, and a rename that waits for it holds up whole folders. So a request makes
+// one chain at most. Programs such as Java's do not ask again after a short count, so a longer copy is left to the kernel.
 func copyRange(fs *fileSystem, r *request, _ *node) error {
 	if fs.conn.MapsDirect() { // After the reply the kernel discards the pages at both ends, with any stores in them.
 		return unix.ENOSYS
@@ -34,26 +34,32 @@ func copyRange(fs *fileSystem, r *request, _ *node) error {
 	if err := c.resume(); err != nil {
 		return err
 	}
+	if c.length = min(in.Len, chainBytes); c.copied() == 0 && c.goesAlone() {
+		c.length = min(in.Len, fusedev.MaxIO)
+	}
+	if c.length < in.Len && c.copied() == 0 && !asksAgain(r) {
+		return unix.EOPNOTSUPP
+	}
 	first, err := c.read()
 	if err == nil && (c.copied() > 0 || len(first) > 0) {
 		c.to.node.changers.addAnyone()
-		change := fileChange{bytes: true, resizes: true, reach: in.OffOut + in.Len, reached: &c.written.End, locked: true}
+		change := fileChange{bytes: true, resizes: true, reach: in.OffOut + c.length, reached: &c.written.End, locked: true}
 		_, err = fs.changeFile(r, c.to.node, change, func() (fsop.Attr, error) {
 			err := c.writeAll(first)
 			return c.written.Attr, err
 		})
 	}
-	if errors.Is(err, errGivesWay) {
-		return unix.EOPNOTSUPP
-	} else if err == nil {
+	if err == nil {
 		r.Reply(fusedev.Bytes(&fuse.WriteOut{Size: uint32(c.copied())}))
 	}
 	return err
 }
 
-// errGivesWay leaves a copy to the kernel, which begins again and releases the file's lock after each piece. A short count would
-// cut the copy off. It is an EIO, after which the mount asks for the size anew.
-var errGivesWay = fmt.Errorf("other calls wait for the copy's lock: %w", unix.EIO)
+// asksAgain reports whether the caller is known to go on after a short count. Any other only has a slower copy.
+func asksAgain(r *request) bool {
+	name := r.Thread().Name()
+	return (name == "cp" || name == "mv" || name == "install") && r.Thread().RunsUtility(name, "--target-directory")
+}
 
 // copier is one request of copy_file_range.
 type copier struct {
@@ -61,53 +67,51 @@ type copier struct {
 	r        *request
 	in       *fuse.CopyFileRangeIn
 	from, to *handle
-	buffer   *chainBuffer // It is nil until there is room for a chain.
-
-	// written is the last piece that is known to be made. All before it are made too.
+	length   uint64              // is the part of the call that this request makes
+	buffer   *chainBuffer        // It is nil until there is room for a chain.
+	receipts []*fsclient.Receipt // one for each piece
+	// written is the last piece that is known to be made. All before it are made too, and are full.
 	written fsclient.Written
-	// proof is the receipt of that piece, or nil. No later piece may use it, so a successor always finds how far the copy has come.
-	proof *fsclient.Receipt
-	spare []*fsclient.Receipt
 }
 
 func (c *copier) copied() uint64 { return c.written.End - c.in.OffOut }
 
+// goesAlone reports whether pieces are to be written one at a time. Otherwise there is a buffer for all.
+func (c *copier) goesAlone() bool {
+	return c.length-c.copied() <= fusedev.MaxIO || c.fs.client.IsSlowed(c.r.Uid) || !c.fs.client.MayChain() || !c.fs.chainRoom.take(&c.buffer)
+}
+
 // resume takes the request's receipts, and goes past the pieces that a predecessor has made.
 func (c *copier) resume() error {
-	c.spare = []*fsclient.Receipt{receiptIn(c.r.Notes())}
 	if c.r.FurtherNotes() == nil {
 		c.r.BeginFurtherNotes()
 	}
-	for _, notes := range c.r.FurtherNotes() {
-		c.spare = append(c.spare, receiptIn(notes))
-	}
-	last, proof, err := c.to.SettleChain(c.r.Context(), c.spare)
-	if proof != nil {
-		c.advance(last, proof)
+	c.receipts = append([]*fsclient.Receipt{receiptIn(c.r.Notes())}, furtherReceipts(c.r)...)
+	last, err := c.to.SettleChain(c.r.Context(), c.receipts)
+	if last.Bytes > 0 {
+		c.written = last
 	}
 	return err
 }
 
-func (c *copier) advance(to fsclient.Written, proof *fsclient.Receipt) {
-	if c.spare = slices.DeleteFunc(c.spare, func(r *fsclient.Receipt) bool { return r == proof }); c.proof != nil {
-		c.spare = append(c.spare, c.proof)
-	}
-	c.written, c.proof = to, proof
-}
-
-// read returns the next chain, which is empty at the end. It fails only if it has no piece.
+// read returns the next pieces, or none at the end. It fails only if it has none.
 func (c *copier) read() (pieces []fsclient.Piece, _ error) {
-	at, left := c.in.OffIn+c.copied(), c.in.Len-c.copied()
-	room := c.r.Space(uint32(min(left, fusedev.MaxIO)))
-	if left > fusedev.MaxIO && !c.fs.client.IsSlowed(c.r.Uid) && c.fs.client.MayChain() && c.fs.chainRoom.take(&c.buffer) {
-		room = c.buffer[:min(left, uint64(len(c.spare))*fusedev.MaxIO)]
+	done := c.copied()
+	if done%fusedev.MaxIO != 0 || done >= c.length {
+		return nil, nil
+	}
+	var room []byte
+	if c.goesAlone() {
+		room = c.r.Space(uint32(c.length - done))
+	} else {
+		room = c.buffer[done:c.length]
 	}
 	for part := range slices.Chunk(room, fusedev.MaxIO) {
-		data, err := c.fs.view(c.r, c.from, part, at, nil)
+		data, err := c.fs.view(c.r, c.from, part, c.in.OffIn+done, nil)
 		if err != nil && len(pieces) == 0 {
 			return nil, err
 		} else if err == nil && len(data) > 0 {
-			pieces, at = append(pieces, fsclient.Piece{Data: data, Receipt: c.spare[len(pieces)]}), at+uint64(len(data))
+			pieces, done = append(pieces, fsclient.Piece{Data: data, Receipt: c.receipts[done/fusedev.MaxIO]}), done+uint64(len(data))
 		}
 		if err != nil || len(data) < len(part) {
 			break
@@ -116,16 +120,11 @@ func (c *copier) read() (pieces []fsclient.Piece, _ error) {
 	return pieces, nil
 }
 
-// writeAll writes a chain, and then the rest. As on a local disk, a refusal after some bytes gives their count, and the next call
-// meets it again. A fault fails the call.
+// writeAll writes some pieces, and then the rest, since a chain may stop early with no error. As on a local disk, a refusal after
+// some bytes gives their count, and the next call meets it again. A fault fails the call.
 func (c *copier) writeAll(pieces []fsclient.Piece) (err error) {
-	if c.in.Len > chainBytes {
-		defer c.r.Park()()
-	}
 	for len(pieces) > 0 && err == nil {
-		if err = c.write(pieces); err == nil && c.holdsUpOthers() {
-			return errGivesWay
-		} else if err == nil {
+		if err = c.write(pieces); err == nil {
 			pieces, err = c.read()
 		}
 	}
@@ -135,15 +134,6 @@ func (c *copier) writeAll(pieces []fsclient.Piece) (err error) {
 	return err
 }
 
-// holdsUpOthers reports whether the copy has far to go, and keeps a new mode or owner from the kernel. Every stat waits for that.
-func (c *copier) holdsUpOthers() bool {
-	n := c.to.node
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return c.in.Len-c.copied() > chainBytes && n.accessPush != nil && n.accessPush.wantsLock
-}
-
-// write makes as many pieces as it can. A chain may stop early with no error.
 func (c *copier) write(pieces []fsclient.Piece) (err error) {
 	var made fsclient.Written
 	if len(pieces) == 1 {
@@ -151,8 +141,8 @@ func (c *copier) write(pieces []fsclient.Piece) (err error) {
 	} else {
 		made, err = c.to.WriteChain(c.r.Context(), userOf(c.r), c.written.End, pieces)
 	}
-	if made.Bytes > 0 { // Only a chain's last piece can be short.
-		c.advance(made, pieces[(made.Bytes-1)/fusedev.MaxIO].Receipt)
+	if made.Bytes > 0 {
+		c.written = made
 		c.fs.jobs.admitCopied(c.r, made.Bytes)
 	}
 	return err

@@ -1,8 +1,8 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
+	"os/exec"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -16,13 +16,9 @@ func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
 	m := newMeter(t)
 	text := randomText(1, 8*fusedev.MaxIO+5)
 	m.write("from", text)
-	from, to := m.open("from", os.O_RDONLY), m.open("to", os.O_RDWR|os.O_CREATE)
+	to := m.open("to", os.O_RDWR|os.O_CREATE)
 	m.read()
-	for copied := 1; copied > 0; {
-		var err error
-		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
-		must(t, err)
-	}
+	must(t, exec.Command("cp", m.path("from"), m.path("to")).Run())
 	if commits := m.read().Cost.Commits; commits > 32 { // The kernel's own pieces would take 129.
 		t.Errorf("a copy of nine pieces took %d commits", commits)
 	}
@@ -76,7 +72,7 @@ func TestASuccessorCopiesNoPieceAgain(t *testing.T) {
 	if allowsStores(t) {
 		t.Skip("the kernel copies by itself where mappings can be written")
 	}
-	text := randomText(1, 20*fusedev.MaxIO+9)
+	text := randomText(1, 7*fusedev.MaxIO+9)
 	a.write("from", text)
 	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
 	rival := a.open("to", os.O_WRONLY)
@@ -96,58 +92,71 @@ func TestASuccessorCopiesNoPieceAgain(t *testing.T) {
 	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
 }
 
-// The other worker marks each piece as soon as it shows, so one that is copied again loses its mark.
-func TestALongCopyOutlivesCrashesAtAnyMoment(t *testing.T) {
-	a, b := withKeeper(t)
-	const pieces = 40
+// copiers copy a file within a folder. One call must make all of its copy, and cp has requests of its own.
+var copiers = map[string]func(f folder, from, to *os.File) error{
+	"cp": func(f folder, _, _ *os.File) error { return exec.Command("cp", f.path("from"), f.path("to")).Run() },
+	"one call": func(_ folder, from, to *os.File) error {
+		defer blockSignals()()
+		return errorOf(unix.CopyFileRange(int(from.Fd()), new(int64), int(to.Fd()), new(int64), 1<<30, 0))
+	},
+}
+
+// wantCopiedOnce disturbs a copy in b as its pieces show. The other worker marks each, so one that is copied again loses its mark.
+func wantCopiedOnce(t *testing.T, a, b folder, copyFile func(f folder, from, to *os.File) error, pieces int, disturb func(piece int, rival *os.File)) {
 	text := []byte(randomText(1, pieces*fusedev.MaxIO))
 	a.write("from", string(text))
-	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
-	rival := a.open("to", os.O_WRONLY)
+	a.write("to", "")
+	from, to, rival := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY), a.open("to", os.O_RDWR)
 	var copier errgroup.Group
-	var copied int
-	copier.Go(func() (err error) {
-		copied, err = unix.CopyFileRange(int(from.Fd()), nil, int(to.Fd()), nil, 1<<30, 0)
-		return err
-	})
+	copier.Go(func() error { return copyFile(b, from, to) })
 	for piece := range pieces {
 		at := piece * fusedev.MaxIO
-		eventually(t, "a piece is made", func() bool { return a.stat("to").Size > int64(at) })
-		if piece == 0 || piece == 12 || piece == 24 {
-			b.crash()
-		}
+		eventually(t, "a piece is made", func() bool { return sizeOf(t, rival) > int64(at) })
 		text[at] ^= 1
 		writeAt(t, rival, int64(at), string(text[at:at+1]))
+		disturb(piece, rival)
 	}
 	must(t, copier.Wait())
-	wantEqual(t, "the count", copied, len(text))
-	a.wantContent("to", string(text))
+	wantEqual(t, "whether the copy has the marks", readAt(t, rival, 0, len(text)+1) == string(text), true)
 	wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
 }
 
-// The kernel takes no new mode while a copy extends the file, and stat waits for that. A try is repeated if the copy wins the race.
-func TestALongCopyHoldsUpNoStatAfterAnotherWorkersChmod(t *testing.T) {
-	a, b := twoMounts(t)
-	text := randomText(1, 48*fusedev.MaxIO)
-	a.write("from", text)
-	from, to := b.open("from", os.O_RDONLY), b.open("to", os.O_WRONLY|os.O_CREATE)
-	eventually(t, "a stat returns in the middle of a copy", func() bool {
-		must(t, errors.Join(to.Truncate(0), to.Chmod(0o644)))
-		var copier errgroup.Group
-		var copied int
-		copier.Go(func() (err error) {
-			defer blockSignals()()
-			copied, err = unix.CopyFileRange(int(from.Fd()), new(int64), int(to.Fd()), new(int64), len(text), 0)
-			return err
+func sizeOf(t testing.TB, f *os.File) int64 {
+	info, err := f.Stat()
+	must(t, err)
+	return info.Size()
+}
+
+func TestALongCopyOutlivesCrashesAtAnyMoment(t *testing.T) {
+	for name, copyFile := range copiers {
+		t.Run(name, func(t *testing.T) {
+			a, b := withKeeper(t)
+			wantCopiedOnce(t, a, b, copyFile, 30, func(piece int, _ *os.File) {
+				if piece%10 == 0 {
+					b.crash()
+				}
+			})
 		})
-		eventually(t, "a piece is made", func() bool { return a.stat("to").Size > 0 })
-		must(t, os.Chmod(a.path("to"), 0o600))
-		wantEqual(t, "the mode", b.stat("to").Mode&0o777, 0o600)
-		early := a.stat("to").Size < int64(len(text))
-		must(t, copier.Wait())
-		wantEqual(t, "the count", copied, len(text))
-		wantEqual(t, "the kernel's size", kernelsSize(t, to), int64(len(text)))
-		a.wantContent("to", text)
-		return early
-	})
+	}
+}
+
+// The kernel takes no new mode while a copy's request extends the file, and lets no rename by. A try is repeated if the copy wins the race.
+func TestALongCopyHoldsUpNeitherAStatNorARename(t *testing.T) {
+	for name, copyFile := range copiers {
+		t.Run(name, func(t *testing.T) {
+			const pieces = 64
+			a, b := twoMounts(t)
+			eventually(t, "both return in the middle of a copy", func() (early bool) {
+				wantCopiedOnce(t, a, b, copyFile, pieces, func(piece int, rival *os.File) {
+					if piece == 0 {
+						must(t, rival.Chmod(0o600))
+						wantEqual(t, "the mode", b.stat("to").Mode&0o777, 0o600)
+						must(t, os.Rename(b.path("to"), b.path("moved")))
+						early = sizeOf(t, rival) < pieces*fusedev.MaxIO
+					}
+				})
+				return early
+			})
+		})
+	}
 }

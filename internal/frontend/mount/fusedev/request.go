@@ -28,7 +28,6 @@ type Request struct {
 	space    *[MaxIO]byte
 	out      reply
 	replayed bool
-	parked   bool
 	retire   func() // of one that is replayed
 
 	// arriving is not zero from before a request is read until serving has it. Its lower half is the thread that reads.
@@ -124,24 +123,16 @@ func (r *Request) GiveUpAfter(limit time.Duration) (stop func() bool) {
 	return time.AfterFunc(limit, (&sighting{request: r, serving: serving{unique: r.Unique}}).giveUp).Stop
 }
 
-// Park is for a request that takes long. Until unpark, its buffer keeps no other caller's request in the kernel.
-func (r *Request) Park() (unpark func()) {
-	if r.cell.buffer == inCell || r.parked {
-		return func() {}
-	}
-	buffers := &r.conn.inbox.buffers
-	r.parked = true
-	buffers.parked.Add(1)
-	buffers.freed.Broadcast()
-	return func() { r.parked = false; buffers.parked.Add(-1) }
-}
-
-// Delay parks the request for a while, unless its context ends.
+// Delay holds the request back, unless its context ends. Its buffer keeps no other caller's request in the kernel meanwhile.
 func (r *Request) Delay(by time.Duration) {
 	if by <= 0 {
 		return
 	}
-	defer r.Park()()
+	if buffers := &r.conn.inbox.buffers; r.cell.buffer != inCell {
+		buffers.parked.Add(1)
+		defer buffers.parked.Add(-1)
+		buffers.freed.Broadcast()
+	}
 	_ = clock.Sleep(r.ctx, by) // the handler will find that the context has ended
 }
 
