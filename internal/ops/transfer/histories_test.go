@@ -143,13 +143,17 @@ func (h *history) run(confirmed bool) (lost []string) {
 	if !confirmed && h.random.IntN(3) == 0 {
 		options.Shares, shares = 2, [][]int{{0}, {1}, {0, 1}}[h.random.IntN(3)]
 	}
-	h.note("import", options.Delete, listed, shares, "of", options.Shares)
+	top := "."
+	if part := path.Dir(h.anyPath()); !confirmed && listed == nil && h.random.IntN(3) == 0 {
+		top = part
+	}
+	h.note("import", top, options.Delete, listed, shares, "of", options.Shares)
 	before := versionsIn(h.worker.FS(), h.name)
 	var running sync.WaitGroup
 	for _, options.Share = range shares {
 		o := newOutcome(options)
 		o.DeleteFolders = confirmed
-		running.Go(func() { _ = o.Import(h.ctx, h.mover, h.user, h.at("."), "/"+h.name) }) // An empty source is refused.
+		running.Go(func() { _ = o.Import(h.ctx, h.mover, h.user, h.at(top), path.Join("/", h.name, top)) }) // An empty or missing source is refused.
 	}
 	running.Wait()
 	after := versionsIn(h.worker.FS(), h.name)
@@ -234,11 +238,24 @@ func TestAListDeletesNoFolderThatAnotherVolumeHasAdded(t *testing.T) {
 		s.sh("mkdir show; touch show/a show/b")
 		s.in(plain)
 		s.sh("mv show ../covered; cp -a ../covered show; mkdir show/shot; touch show/shot/frame")
-		s.inUnconfirmed(s.listing("show/shot"), "old", "/show")
+		s.inUnconfirmed(plain, "old/show/shot", "/show/show/shot")
 		s.sh("rm -r show; mv ../covered show")
-		if o := s.inUnconfirmed(s.listing("show/shot"), "old", "/show"); o.failed["show"] == nil {
+		if o := s.inUnconfirmed(s.listing("show/shot"), "old", "/show"); o.failed["show/shot"] == nil {
 			s.Errorf("the covered folder has made the changes %q", o.changed)
 		}
 		s.stat("show/shot/frame")
+	})
+}
+
+func TestACoveredFolderBringsNoOldLinkBack(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir show; ln -s old show/scene")
+		s.in(plain)
+		s.sh("mv show ../covered; mkdir show; touch -d @1000 show/scene")
+		s.in(deleting)
+		s.sh("rm -r show; mv ../covered show")
+		if o := s.inUnconfirmed(plain, "old", "/show"); o.failed["show/scene"] == nil {
+			s.Errorf("the covered folder has made the changes %q", o.changed)
+		}
 	})
 }

@@ -100,7 +100,9 @@ func TestOrdinaryRemovalsNeedNoConfirmation(t *testing.T) {
 		}
 		s.sh("rm -r s4 s1/a")
 		s.wantFailures(s.inUnconfirmed(s.listing("s4/a"), "old", "/show"), nil, []string{"s4"})
-		s.wantFailures(s.inUnconfirmed(s.listing("s4", "s1/a"), "old", "/show"), nil, nil)
+		s.wantFailures(s.inUnconfirmed(s.listing("s4", "s1/a"), "old", "/show"), nil, []string{"s4"})
+		s.wantChanges(s.in(s.listing("s1/a")))
+		s.in(s.listing("s4"))
 		s.wantSame()
 	})
 }

@@ -16,11 +16,11 @@ import (
 // A mount that no import has seen leaves no trace, so only the operator can tell its absence from a removal. But a mount takes or
 // replaces a whole folder. So an import deletes by itself only the lesser part of the very folder that the copy was made from.
 // Strays that it copies would make any loss the lesser part, so a copy first gives up its origin if it is found to lose more.
-// A copy names an origin only while all that imports have put in it, or below it, came from that folder, or an operator has vouched
+// A copy names an origin only while all the files that imports have put in it came from that folder, or an operator has vouched
 // for it. Only the origin may take anything from a copy, be it an entry or a file's newer version.
 
 // RuleDisownOrigin keeps a folder that a mount has covered from undoing what was imported from that mount.
-var RuleDisownOrigin = rule.Declare("a copy gives up its origin before another folder changes anything in or below it")
+var RuleDisownOrigin = rule.Declare("a copy gives up its origin before another folder adds or changes a file in it")
 
 // RuleKeepNewer keeps such a folder from bringing old versions back.
 var RuleKeepNewer = rule.Declare("only a copy's origin replaces its entries by older ones, or by those of another type")
@@ -84,7 +84,9 @@ func (j *Job) spareUnproven(ctx context.Context, f *folder, present, absent []*e
 	return slices.DeleteFunc(present, isSpared), slices.DeleteFunc(absent, isSpared)
 }
 
-func addsFile(e *entry) bool { return !e.from.IsDir() && (e.old == nil || e.old.IsDir()) }
+func isFile(e *entry) bool { return !e.from.IsDir() }
+
+func addsFile(e *entry) bool { return isFile(e) && (e.old == nil || e.old.IsDir()) }
 
 // spareNewer reports the entries of a copy that another folder than its origin would set back, and returns the other entries.
 // A copy that no import has seen is merely out of date.
@@ -93,7 +95,7 @@ func (j *Job) spareNewer(ctx context.Context, f *folder, present []*entry) (_ []
 		return present, false
 	}
 	rest := slices.DeleteFunc(present, func(e *entry) bool {
-		setsBack := e.old != nil && (e.old.IsDir() != e.from.IsDir() || !e.old.IsDir() && e.old.Mtime > e.from.Mtime)
+		setsBack := e.old != nil && (e.old.Type() != e.from.Type() || !e.old.IsDir() && e.old.Mtime > e.from.Mtime)
 		if setsBack {
 			j.fail(ctx, e.old, errCopyIsNewer)
 		}
@@ -102,9 +104,10 @@ func (j *Job) spareNewer(ctx context.Context, f *folder, present []*entry) (_ []
 	return rest, len(rest) < len(present)
 }
 
-// disownOrigin comes before what may be another folder than the copy's origin changes or enters anything, which that could then undo.
+// disownOrigin comes before what may be another folder than the copy's origin adds or changes a file, which that could then undo.
+// Folders need no such care, since spareFolder keeps them whoever asks.
 func (j *Job) disownOrigin(ctx context.Context, f *folder, present []*entry) error {
-	if f.to.origin() == 0 || j.isOrigin(f) || len(present) == 0 || !RuleDisownOrigin.Kept() {
+	if f.to.origin() == 0 || j.isOrigin(f) || !slices.ContainsFunc(present, isFile) || !RuleDisownOrigin.Kept() {
 		return nil
 	}
 	return j.setFolderPrint(ctx, f, folderPrint(0, f.to.folderMark()))
@@ -168,10 +171,10 @@ func (j *Job) countCopies(entries []*entry) (all, files int) {
 	return all, files
 }
 
-// spareFolder reports the copy of a folder that is gone, unless it has no contents. A list that names it is the operator's word.
+// spareFolder reports the copy of a folder that is gone, unless it has no contents. A list of changes names new folders
+// too, so it proves nothing.
 func (j *Job) spareFolder(ctx context.Context, e *entry) (spared bool) {
-	isNamed := !e.folder.only.isWhole() && e.only().isWhole()
-	if e.old == nil || !e.old.IsDir() || e.from != nil && e.from.IsDir() || isNamed {
+	if e.old == nil || !e.old.IsDir() || e.from != nil && e.from.IsDir() {
 		return false
 	}
 	copies, err := j.target.list(ctx, new(*e.old))
