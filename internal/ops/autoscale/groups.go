@@ -45,14 +45,14 @@ func spotNodes(status *admin.Status, zone ident.Zone, evenDown bool) (count int)
 }
 
 // Inherited implements Fleet. It goes by the largest group, so that one zone's shortage of machines shrinks no other.
-// In a cluster that is not healthy, a node that does not answer may well have its machine.
+// A node that does not answer may well have its machine.
 func (g *Groups) Inherited(status *admin.Status) int {
 	if g.groups != nil {
 		return 0
 	}
 	largest := 0
 	for _, zone := range g.Zones {
-		largest = max(largest, spotNodes(status, zone, !status.Healthy))
+		largest = max(largest, spotNodes(status, zone, true))
 	}
 	return g.Steady + largest*len(g.Zones)
 }

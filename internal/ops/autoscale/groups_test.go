@@ -59,8 +59,8 @@ func TestGroupsAreToldTheirSizesUntilTheyHaveThem(t *testing.T) {
 			}
 			calls = nil
 		}
-		if size := groups.Inherited(withSpots("aab")); size != 9 {
-			t.Errorf("with two nodes in the largest group, the size is %d", size)
+		if size := groups.Inherited(withSpots("aab")); size != 12 {
+			t.Errorf("with two living nodes and a silent one in the largest group, the size is %d", size)
 		}
 		rounds("at the start", time.Hour, "", 3, "a0 b0 c0", false)
 		rounds("while machines boot", time.Minute, "", 9, "a2 b2 c2", false)
@@ -86,7 +86,7 @@ func TestGroupsAreToldTheirSizesUntilTheyHaveThem(t *testing.T) {
 }
 
 // sizesAfterARestart runs a new autoscaler under a load that fits two spot nodes in each zone, and returns what it asks for.
-func sizesAfterARestart(t *testing.T, length time.Duration, statusAt func(time.Duration) *admin.Status) (sizes []int) {
+func sizesAfterARestart(t *testing.T, length time.Duration, schedule []autoscale.Period, statusAt func(time.Duration) *admin.Status) (sizes []int) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		log, began := slog.New(slog.DiscardHandler), time.Now()
@@ -100,11 +100,11 @@ func sizesAfterARestart(t *testing.T, length time.Duration, statusAt func(time.D
 			return nil
 		}
 		err := autoscale.Run(ctx, autoscale.Options{
-			Policy: autoscale.Policy{Zones: 3, Min: 3, Max: 30, NodeLoad: 100, GrowAfter: 10 * time.Minute, ShrinkAfter: 20 * time.Minute},
+			Policy: autoscale.Policy{Zones: 3, Min: 3, Max: 30, Schedule: schedule, NodeLoad: 100, GrowAfter: 10 * time.Minute, ShrinkAfter: 20 * time.Minute},
 			Fleet:  groups, Every: time.Second, Log: log,
 			Status: func(context.Context) (*admin.Status, error) {
 				status := statusAt(time.Since(began))
-				status.Load = 600
+				status.Load = 601
 				return status, nil
 			},
 		})
@@ -128,14 +128,21 @@ func TestARestartedAutoscalerEndsNoMachineThatItCannotSee(t *testing.T) {
 		return status
 	}
 	booting := func(at time.Duration) *admin.Status {
-		return withSpots(full[:min(int(at/(20*time.Second)), len(full))])
+
+		status := withSpots(full[:min(int(at/(20*time.Second)), len(full))])
+		status.Nodes = slices.DeleteFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.State == "down" })
+		return status
 	}
 	for name, statusAt := range map[string]func(time.Duration) *admin.Status{"in an outage": outage, "while machines boot": booting} {
-		if sizes := sizesAfterARestart(t, 19*time.Minute, statusAt); !slices.Equal(sizes, []int{3}) {
+		if sizes := sizesAfterARestart(t, 19*time.Minute, nil, statusAt); !slices.Equal(sizes, []int{3}) {
 			t.Errorf("%s it asks for %v before --shrink-after has passed", name, sizes)
 		}
-		if sizes := sizesAfterARestart(t, time.Hour, statusAt); !slices.Equal(sizes, []int{3, 2}) {
+		if sizes := sizesAfterARestart(t, time.Hour, nil, statusAt); !slices.Equal(sizes, []int{3, 2}) {
 			t.Errorf("%s it asks for %v in all", name, sizes)
 		}
+	}
+	night, err := autoscale.ParsePeriod("mon-sun=6")
+	if sizes := sizesAfterARestart(t, time.Second, []autoscale.Period{night}, booting); err != nil || !slices.Equal(sizes, []int{2}) {
+		t.Errorf("under a schedule for less than the load it asks for %v: %v", sizes, err)
 	}
 }

@@ -63,7 +63,8 @@ func (p *Policy) scheduled(now time.Time) (nodes int) {
 // Decider applies a Policy to a series of readings.
 type Decider struct {
 	Policy
-	size int
+	size  int
+	begun bool
 	// Each is set while every reading since its time has called for more, or for fewer.
 	more, fewer *streak
 }
@@ -108,7 +109,10 @@ func (d *Decider) Decide(now time.Time, load float64, healthy bool) int {
 	case d.fewer != nil && now.Sub(d.fewer.since) >= d.ShrinkAfter:
 		d.size = d.fewer.size
 	}
-	if d.size = max(d.size, scheduled); d.size != before {
+	if !d.begun && scheduled > d.size { // An earlier process may have asked for what the load needs, and those machines may be booting.
+		d.size = needed
+	}
+	if d.size, d.begun = max(d.size, scheduled), true; d.size != before {
 		d.Forget()
 	}
 	return d.size
