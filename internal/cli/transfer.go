@@ -150,6 +150,9 @@ func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 	}
 	began, counts := time.Now(), &c.job.Counts
 	err := c.target.inBackground(cmd, ident.Zone(c.zone), func() string { return describeTransfer(counts, began) }, func(ctx context.Context, as backgroundClient) (err error) {
+		if as.user, err = fsclient.ProcessUser(); err != nil { // It must be numbered as the local files' owners are.
+			return err
+		}
 		if args[c.pathAt], err = locateOutsideMounts(ctx, trees.NewJob(as.client, as.user), as.credential, args[c.pathAt]); err != nil {
 			return err
 		}

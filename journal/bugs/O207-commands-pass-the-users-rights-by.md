@@ -6,10 +6,12 @@
 
 **Cause.** `warm` had no user. Commands took the process's user as its namespace numbers it. An inventory was a new file, renamed over the old.
 
-**Fix.** `warm` checks the way to each path, each folder and each file. Every command maps its ids out of its user namespace, whose root then has power only over the ids in it, as on a mount. A new inventory gets the old one's owners, ACL and mode before it has any bytes.
+**Fix.** `warm` checks the way to each path, each folder and each file. The root of a rootless container is mapped to the user who started it, with power only over the container's ids, as on a mount. A new inventory gets the old one's owners, ACL and mode before it has any bytes.
 
-**What stays.** The Go client takes its user as its manual says. In nested namespaces only the innermost map can be read.
+**Our wrong guess** was to map every user in every command. A second tester, a model, saw an import give its copies the host's groups, since the local files' ids were not mapped. A system container with its own mount would have had the wrong user too.
 
-**Cost.** `warm` fails for a user who may not read all that is named. An import in a rootless container acts as the user outside it.
+**What stays.** `import`, `export` and the Go client take all ids as their namespace numbers them.
+
+**Cost.** `warm` fails for a user who may not read all that is named.
 
 **Tests.** `warm.TestWarmingGoesByTheUsersRights` and `walk.txtar`.

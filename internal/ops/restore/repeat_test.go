@@ -323,8 +323,12 @@ func (p trap) spring(t *testing.T) (restoring error) {
 
 func TestTheLastCopyOfAPackNeedsEachRule(t *testing.T) {
 	for r, traps := range traps {
+		name := "the whole extraction"
+		if r != nil {
+			name = r.Name()
+		}
 		for i, trap := range traps {
-			t.Run(fmt.Sprint(r != nil, " ", i), func(t *testing.T) {
+			t.Run(fmt.Sprint(name, " ", i), func(t *testing.T) {
 				if err := trap.spring(t); err != nil {
 					t.Error(err)
 				}

@@ -32,7 +32,7 @@ func swallowing() error { return errSwallowed }
 
 func (b *proxied) Put(ctx context.Context, key string, data []byte, only bucket.Condition) (bucket.ETag, error) {
 	if _, _, err := b.Get(ctx, key, bucket.Range{}); err == nil && only == bucket.IfAbsent {
-		return "", bucket.ErrConflict
+		return "", bucket.ErrCondition
 	}
 	if len(data) > 1<<10 {
 		b.large.Add(1)

@@ -3,7 +3,6 @@ package thread
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"os"
 	"slices"
 	"sync"
@@ -70,18 +69,18 @@ func (id ID) User(uid, gid uint32) (user fsop.User, seen bool) {
 	return user, err == nil && gidErr == nil
 }
 
-// FromOutside returns this process's user as a mount outside its user namespace sees it. An id with no place there is nobody's.
+// FromOutside returns the root of a rootless container as a mount outside sees it: as the one user who is mapped to it. Any other
+// user stays as it is, since a system container has users and mounts of its own, and a nested map leads only to its parent's ids.
 func FromOutside(own fsop.User) fsop.User {
-	uids := mappedIDs(ownUIDMap(), outside)
-	if _, err := os.Stat("/proc/self/uid_map"); err != nil || uids[0].Count == math.MaxUint32 {
+	if own.UID != 0 || !slices.Contains(mappedIDs(ownUIDMap(), inside), fsop.IDRange{First: 0, Count: 1}) {
 		return own
 	}
-	user := fsop.User{UID: outsideID(own.UID, ownUIDMap()), GID: outsideID(own.GID, ownGIDMap()), Limited: true}
+	user := fsop.User{
+		UID: outsideID(own.UID, ownUIDMap()), GID: outsideID(own.GID, ownGIDMap()),
+		Limited: true, Caps: fsop.AllCaps, CapUIDs: mappedIDs(ownUIDMap(), outside), CapGIDs: mappedIDs(ownGIDMap(), outside),
+	}
 	for _, group := range own.Groups {
 		user.Groups = append(user.Groups, outsideID(group, ownGIDMap()))
-	}
-	if own.UID == 0 {
-		user.Caps, user.CapUIDs, user.CapGIDs = fsop.AllCaps, uids, mappedIDs(ownGIDMap(), outside)
 	}
 	return user
 }
