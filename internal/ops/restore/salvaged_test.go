@@ -123,3 +123,30 @@ func TestASalvageResumesNoRemoval(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreBarsJustTheFilesThatASalvageHadBarred(t *testing.T) {
+	atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
+		leaveOpen := func(name string) {
+			made := must(s.worker.Create(s.ctx, fsop.User{}, fsop.Create{Dir: ident.Root, Name: name, Mode: syscall.S_IFREG | 0o644}))
+			open := must(s.Client(s.ctx, name, "a")).Open(made.Ino)
+			open.WillClose(false)
+			must(open.Write(s.ctx, fsop.User{}, []byte("half"), 0))
+			s.flush()
+			s.Cut(simcluster.Target(name))
+		}
+		leaveOpen("barred")
+		s.salvage()
+		operator, vault := s.Admin(), s.NewBucket()
+		router := must(operator.Router(s.ctx))
+		must(fsck.Repair(s.ctx, fsck.Options{Client: operator.Client, Router: router}))
+		router.Close()
+		leaveOpen("later")
+		s.mustBackUp(restore.BackupOptions{Target: vault})
+		s.switchTo(vault)
+		for name, want := range map[string]error{"barred": syscall.EIO, "later": nil} {
+			if err := s.worker.Rename(s.ctx, fsop.User{}, fsop.Rename{Dir: ident.Root, Name: name, NewDir: ident.Root, NewName: "frame"}); !errors.Is(err, want) {
+				s.Errorf("the rename of the %s file gives %v", name, err)
+			}
+		}
+	})
+}

@@ -68,9 +68,22 @@ func (t *Txn) CloseAgain(maker ident.Client, finished fsop.FileVersions) error {
 	return nil
 }
 
+// isOpen reports whether a salvage now would bar the file from being published.
+func (node *inode) isOpen() bool {
+	return (node.Closer != 0 || node.Fixed&fsop.Unclosed != 0) && !node.IsImmutable()
+}
+
+// salvageBefore returns the position of a salvage, given its key of classLost, or zero if it came after a mark.
+func salvageBefore(mark *Mark, key string) ident.Pos {
+	if salvagedAt := ident.Pos(number(key, 1)); salvagedAt < mark.Pos {
+		return salvagedAt
+	}
+	return 0
+}
+
 // wasBarredIn reports whether a salvage had left a file open by the time of a snapshot, whose inode that is.
 func (v View) wasBarredIn(snapshot ident.Epoch, node *inode) (barred bool, _ error) {
-	if node.Closer == 0 && node.Fixed&fsop.Unclosed == 0 || node.IsImmutable() {
+	if !node.isOpen() {
 		return false, nil
 	}
 	past, err := v.Snapshot(snapshot)
@@ -78,8 +91,7 @@ func (v View) wasBarredIn(snapshot ident.Epoch, node *inode) (barred bool, _ err
 		return false, err
 	}
 	err = v.Map.Scan(key(classLost), key(classLost+1), func(key string, _ []byte) bool {
-		salvagedAt := ident.Pos(number(key, 1))
-		barred = node.DataVersion <= salvagedAt && salvagedAt < past.rows.mark.Pos
+		barred = node.DataVersion <= salvageBefore(past.rows.mark, key)
 		return !barred
 	})
 	return barred, err

@@ -28,6 +28,7 @@ type extraction struct {
 	err  error
 
 	mark     Mark
+	salvaged ident.Pos // It is that of the last salvage before the mark, or zero.
 	summary  Summary
 	named    map[ident.Ino]bool
 	projects map[ident.Project]bool // It has those whose top folders the snapshot has here.
@@ -52,6 +53,7 @@ func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) 
 	x.eachOf(classSummary, decoded(x, func(_ string, s Summary) {
 		x.summary = Summary{LastChange: s.LastChange, SalvagedAt: s.SalvagedAt, Level: s.Level, CountedBelow: allCounted, MetersAll: true}
 	}))
+	x.eachOf(classLost, func(key string, _ []byte) { x.salvaged = max(x.salvaged, salvageBefore(&x.mark, key)) })
 	x.eachSeen(classInode, decoded(x, x.inode))
 	x.eachSeen(classEntry, x.keep)
 	x.eachSeen(classXattrs, x.keep)
@@ -122,6 +124,7 @@ func (x *extraction) need(name chunk.Name, at chunk.Location) {
 
 func (x *extraction) inode(key string, node inode) {
 	if node.Nlink > 0 {
+		node.Short = node.Short || node.isOpen() && node.DataVersion <= x.salvaged // The bar must outlast the writer's name.
 		node.Writer, node.Grant, node.Unmapped, node.Unsaved, node.Written = 0, 0, false, false, 0
 		node.Fixed, node.Closer, node.Writers = node.Fixed&^fsop.Unclosed, 0, nil // No writer reaches a restored tree.
 		if x.named[node.Ino] = true; node.Project.Top() == node.Ino {

@@ -75,7 +75,8 @@ func TestARestoreReadsJustTheClassesThatItKeeps(t *testing.T) {
 		return s.state.Scan(from, to, func(key string, raw []byte) bool { fn(key, raw); return true })
 	}, 1, func(string, []byte) {})
 	must(t, err)
-	maps.DeleteFunc(read, func(class byte, _ bool) bool { return class == classMark || class == classPast })
+	// These only say what the snapshot has, and which of its files are barred.
+	maps.DeleteFunc(read, func(class byte, _ bool) bool { return class == classMark || class == classPast || class == classLost })
 	for class, fate := range fates {
 		if read[class] != fate.restored {
 			t.Errorf("class %c has the fate %+v", class, fate)
