@@ -14,11 +14,28 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/fsck"
+	"github.com/shoal-fs/shoal/internal/ops/inventory"
 )
 
 type fsckReport struct {
 	*fsck.Report
-	Repairs []fsck.Problem `json:"repairs,omitempty"`
+	Problems []exactProblem `json:"problems"` // They hide the Report's.
+	Repairs  []exactProblem `json:"repairs,omitempty"`
+}
+
+// exactProblem is an fsck.Problem whose path survives JSON.
+type exactProblem struct {
+	inventory.Name
+	What     string `json:"what"`
+	Harmless bool   `json:"harmless"`
+}
+
+func exactProblems(problems []fsck.Problem) []exactProblem {
+	exact := make([]exactProblem, len(problems))
+	for i, p := range problems {
+		exact[i] = exactProblem{inventory.NameOf(p.Path), p.What, p.Harmless}
+	}
+	return exact
 }
 
 func fsckCommand() *cobra.Command {
@@ -58,6 +75,7 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 			// The check that follows may take hours, and nothing else tells which names were removed.
 			options.Repaired = func(p fsck.Problem) { fmt.Fprintf(changes, "%s: %s\n", asText(p.Path), asText(p.What)) }
 			var report fsckReport
+			var repairs []fsck.Problem
 			err := target.administer(cmd, "", func(ctx context.Context, cluster *admin.Cluster, show func(string)) (err error) {
 				if err := target.locate(ctx, cmd, cluster, options.Paths); err != nil {
 					return err
@@ -70,7 +88,7 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 					show(fmt.Sprintf("%d of %d %s; %s files, %s read", now.Done, now.Total, now.Step, humanize.Comma(now.Files), formatSize(now.Bytes)))
 				}
 				if repair {
-					if report.Repairs, err = fsck.Repair(ctx, options); err != nil {
+					if repairs, err = fsck.Repair(ctx, options); err != nil {
 						return err
 					}
 				}
@@ -81,6 +99,7 @@ nowhere, corrects link counts, and puts what has no name in a new folder /lost+f
 				return err
 			}
 			if asJSON {
+				report.Problems, report.Repairs = exactProblems(report.Report.Problems), exactProblems(repairs)
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
 				printFsck(cmd.OutOrStdout(), report.Report)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
+	"github.com/shoal-fs/shoal/internal/ops/inventory"
 	"github.com/shoal-fs/shoal/internal/ops/snapdiff"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -181,7 +182,7 @@ extended attributes differ. A folder that has moved is listed in both places, bu
 			if err != nil {
 				return err
 			} else if asJSON {
-				return printJSON(cmd.OutOrStdout(), changes)
+				return printJSON(cmd.OutOrStdout(), exactChanges(changes))
 			}
 			out := bufio.NewWriter(cmd.OutOrStdout())
 			signs := map[snapdiff.Kind]string{snapdiff.Added: "+", snapdiff.Removed: "-", snapdiff.Modified: "M"}
@@ -193,6 +194,20 @@ extended attributes differ. A folder that has moved is listed in both places, bu
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return addTimeout(target.forAdmin(cmd), 0)
+}
+
+// exactChange is a snapdiff.Change whose path survives JSON.
+type exactChange struct {
+	Kind snapdiff.Kind `json:"change"`
+	inventory.Name
+}
+
+func exactChanges(changes []snapdiff.Change) []exactChange {
+	exact := make([]exactChange, len(changes))
+	for i, c := range changes {
+		exact[i] = exactChange{c.Kind, inventory.NameOf(c.Path)}
+	}
+	return exact
 }
 
 func scheduleSnapshotsCommand() *cobra.Command {

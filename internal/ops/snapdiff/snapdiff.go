@@ -40,8 +40,8 @@ const (
 
 // Change is one path that differs.
 type Change struct {
-	Kind Kind   `json:"change"`
-	Path string `json:"path"`
+	Kind Kind
+	Path string
 }
 
 // Options names the cluster and the two snapshots.
