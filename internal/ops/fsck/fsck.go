@@ -125,10 +125,15 @@ func Check(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	past, err := c.findPastPaths(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c.report.Problems, c.report.Unreached = []Problem{}, append([]ident.NodeName{}, c.report.Unreached...) // JSON gets no null
 	for _, f := range c.findings {
-		for _, path := range c.tree.paths(f.Ino) {
-			c.report.Problems = append(c.report.Problems, Problem{Path: path, What: f.What, Harmless: f.Harmless})
+		paths, what := c.place(f, past)
+		for _, path := range paths {
+			c.report.Problems = append(c.report.Problems, Problem{Path: path, What: what, Harmless: f.Harmless})
 		}
 	}
 	slices.SortFunc(c.report.Problems, func(a, b Problem) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.What, b.What)) })

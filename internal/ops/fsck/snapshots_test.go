@@ -135,3 +135,26 @@ func (w *world) holdPacks(hold bool) {
 		})
 	}
 }
+
+func TestDamageThatOnlySnapshotsHaveIsNamedInThem(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 1, Shards: 4}, func(w *world) {
+		shot := w.mkdir(ident.Root, "shot")
+		w.must(w.Admin().CreateSnapshot(w.ctx, "sunday", nil))
+		w.put(shot, "frame", 5000)
+		texture := w.put(shot, "texture", 5000)
+		for _, name := range []string{"monday", "tuesday", "wednesday"} {
+			w.must(w.Admin().CreateSnapshot(w.ctx, name, nil))
+			if name == "monday" {
+				w.write(texture, 0, contents("new", 5000))
+			}
+		}
+		w.must(w.Admin().Flush(w.ctx, nil))
+		w.must(w.c.Remove(w.ctx, root, fsop.Remove{Dir: shot, Name: "frame"}))
+		w.must(w.c.Rename(w.ctx, root, fsop.Rename{Dir: ident.Root, Name: "shot", NewDir: ident.Root, NewName: "moved"}))
+		time.Sleep(2 * fsop.KeepOpenFor) // for the purge
+		w.must(w.Admin().CreateSnapshot(w.ctx, "thursday", nil))
+		w.damage(contents("frame", 5000), flip)
+		w.damage(contents("texture", 5000), flip)
+		w.expectHarm("/.snapshots/monday/shot/frame", "/.snapshots/monday/shot/texture", "/.snapshots/wednesday/shot/frame")
+	})
+}

@@ -51,17 +51,38 @@ func (d *differ) placeModified(ctx context.Context, inodes []audit.ChangedInode)
 			strays = append(strays, inode.Ino)
 		}
 	}
-	requests = nil
-	for some := range slices.Chunk(strays, inosAtOnce) {
-		requests = append(requests, d.toEveryShard(audit.DiffRequest{Old: d.New, New: d.New, Inos: some})...)
-	}
-	far, err := d.askAll(ctx, audit.PastNames, requests)
+	far, err := d.searchNames(ctx, strays)
 	if err != nil {
 		return err
 	}
 	return each(ctx, append(near.Names, far.Names...), func(ctx context.Context, n audit.ChangedName) error {
 		dir, err := d.pathOf(ctx, folder{d.New, n.Name.Dir})
 		d.note(dir+"/"+n.Name.Name, Modified)
+		return err
+	})
+}
+
+// searchNames has every shard scan its entries in the new snapshot. The inodes are in order.
+func (d *differ) searchNames(ctx context.Context, inos []ident.Ino) (audit.DiffReply, error) {
+	var requests []audit.DiffRequest
+	for some := range slices.Chunk(inos, inosAtOnce) {
+		requests = append(requests, d.toEveryShard(audit.DiffRequest{Old: d.New, New: d.New, Inos: some})...)
+	}
+	return d.askAll(ctx, audit.PastNames, requests)
+}
+
+// Paths returns every path that some inodes have in the New snapshot. They are in order, and the router is ready.
+func Paths(ctx context.Context, o Options, inos []ident.Ino) (map[ident.Ino][]string, error) {
+	d, paths := &differ{Options: o}, map[ident.Ino][]string{}
+	found, err := d.searchNames(ctx, inos)
+	if err != nil {
+		return nil, err
+	}
+	return paths, each(ctx, found.Names, func(ctx context.Context, n audit.ChangedName) error {
+		dir, err := d.pathOf(ctx, folder{d.New, n.Name.Dir})
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		paths[n.Name.Ino] = append(paths[n.Name.Ino], dir+"/"+n.Name.Name)
 		return err
 	})
 }

@@ -148,6 +148,8 @@ type Finding struct {
 	What string
 	// Harmless is set if programs still get right answers, because there is another copy or nothing needs the bytes.
 	Harmless bool
+	// Snapshots, if only snapshots have what is wrong, has the oldest and the newest of those, or the only one.
+	Snapshots []fsop.Snapshot
 }
 
 // Add notes a finding.

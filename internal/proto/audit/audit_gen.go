@@ -4,6 +4,7 @@ package audit
 
 import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -241,8 +242,8 @@ func (z *Counts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ino.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ino")
@@ -250,6 +251,14 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.What)
 	o = msgp.AppendBool(o, z.Harmless)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
+	for za0001 := range z.Snapshots {
+		o, err = z.Snapshots[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshots", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -286,6 +295,31 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshots")
+			return
+		}
+		if zb0002 > zc8a420d4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Snapshots) >= int(zb0002) {
+			z.Snapshots = (z.Snapshots)[:zb0002]
+		} else {
+			z.Snapshots = make([]fsop.Snapshot, zb0002)
+		}
+		for za0001 := range z.Snapshots {
+			bts, err = z.Snapshots[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshots", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -300,7 +334,10 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Finding) Msgsize() (s int) {
-	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.What) + msgp.BoolSize
+	s = 1 + z.Ino.Msgsize() + msgp.StringPrefixSize + len(z.What) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Snapshots {
+		s += z.Snapshots[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1804,15 +1841,11 @@ func (z *ShardReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Findings[za0001].Ino.MarshalMsg(o)
+		o, err = z.Findings[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Findings", za0001, "Ino")
+			err = msgp.WrapError(err, "Findings", za0001)
 			return
 		}
-		o = msgp.AppendString(o, z.Findings[za0001].What)
-		o = msgp.AppendBool(o, z.Findings[za0001].Harmless)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0002 := range z.Names {
@@ -1892,78 +1925,44 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Findings = make([]Finding, zb0002)
 		}
 		for za0001 := range z.Findings {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Findings[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Findings", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Findings[za0001].Ino.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Findings", za0001, "Ino")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Findings[za0001].What, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Findings", za0001, "What")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Findings[za0001].Harmless, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Findings", za0001, "Harmless")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Names")
 			return
 		}
-		if zb0004 > zc8a420d4limitArrays {
+		if zb0003 > zc8a420d4limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Names) >= int(zb0004) {
-			z.Names = (z.Names)[:zb0004]
+		if cap(z.Names) >= int(zb0003) {
+			z.Names = (z.Names)[:zb0003]
 		} else {
-			z.Names = make([]Name, zb0004)
+			z.Names = make([]Name, zb0003)
 		}
 		for za0002 := range z.Names {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Names", za0002)
 				return
 			}
-			for zb0005 > 0 {
+			for zb0004 > 0 {
 				bts, err = z.Names[za0002].Dir.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Names", za0002, "Dir")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Names[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
@@ -1971,7 +1970,7 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Names", za0002, "Name")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				bts, err = z.Names[za0002].Entry.UnmarshalMsg(bts)
@@ -1979,10 +1978,10 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Names", za0002, "Entry")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1994,20 +1993,20 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Claims")
 			return
 		}
-		if zb0006 > zc8a420d4limitArrays {
+		if zb0005 > zc8a420d4limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Claims) >= int(zb0006) {
-			z.Claims = (z.Claims)[:zb0006]
+		if cap(z.Claims) >= int(zb0005) {
+			z.Claims = (z.Claims)[:zb0005]
 		} else {
-			z.Claims = make([]Claim, zb0006)
+			z.Claims = make([]Claim, zb0005)
 		}
 		for za0003 := range z.Claims {
 			bts, err = z.Claims[za0003].UnmarshalMsg(bts)
@@ -2019,22 +2018,22 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Next")
 			return
 		}
-		for zb0007 > 0 {
+		for zb0006 > 0 {
 			z.Next.Number, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Next", "Number")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
-			for ; zb0007 > 0; zb0007-- {
+			for ; zb0006 > 0; zb0006-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -2045,35 +2044,35 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Untagged")
 			return
 		}
-		if zb0008 > zc8a420d4limitArrays {
+		if zb0007 > zc8a420d4limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Untagged) >= int(zb0008) {
-			z.Untagged = (z.Untagged)[:zb0008]
+		if cap(z.Untagged) >= int(zb0007) {
+			z.Untagged = (z.Untagged)[:zb0007]
 		} else {
-			z.Untagged = make([]Untagged, zb0008)
+			z.Untagged = make([]Untagged, zb0007)
 		}
 		for za0004 := range z.Untagged {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Untagged", za0004)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				bts, err = z.Untagged[za0004].Ino.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Untagged", za0004, "Ino")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				bts, err = z.Untagged[za0004].Project.UnmarshalMsg(bts)
@@ -2081,10 +2080,10 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Untagged", za0004, "Project")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -2112,7 +2111,7 @@ func (z *ShardReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ShardReport) Msgsize() (s int) {
 	s = 1 + z.Counts.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Findings {
-		s += 1 + z.Findings[za0001].Ino.Msgsize() + msgp.StringPrefixSize + len(z.Findings[za0001].What) + msgp.BoolSize
+		s += z.Findings[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Names {

@@ -183,7 +183,7 @@ func (a *Auditor) chunk(key string, c chunkState) {
 	file := &a.contents[len(a.contents)-1]
 	file.allocated, file.end = file.allocated+uint64(c.Length), index*chunk.Size+uint64(c.Length)
 	file.newest = max(file.newest, c.Version)
-	a.shared.use(ino, index, &c)
+	a.shared.use(ino, index, &c, nil)
 	if c.Base != (chunk.Location{}) && c.Origin == 0 {
 		a.Bases[c.Base.Pack] = append(a.Bases[c.Base.Pack], Placement{chunk.Name{Ino: ino, Index: index, Version: c.BaseVersion}, c.Base})
 	}

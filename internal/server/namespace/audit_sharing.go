@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 	"strings"
@@ -21,8 +22,15 @@ type sharingAudit struct {
 
 type pieceUses struct {
 	files []ident.Ino // whose live chunks use it
+	past  []PastUser
 	count int64
 	found bool
+}
+
+// PastUser is a file that has some bytes in the snapshots from First through Last. Both are zero if no snapshot needs them any more.
+type PastUser struct {
+	Ino         ident.Ino
+	First, Last ident.Epoch
 }
 
 func newSharingAudit() sharingAudit {
@@ -41,16 +49,18 @@ func (s *sharingAudit) notePatch(key string) {
 	}
 }
 
-// use counts a chunk's pieces. The file is zero for a past chunk.
-func (s *sharingAudit) use(file ident.Ino, index uint64, c *chunkState) {
+// use counts a chunk's pieces. The chunk is a live one, unless past is set.
+func (s *sharingAudit) use(file ident.Ino, index uint64, c *chunkState, past *PastUser) {
 	for _, name := range c.pieces(index) {
 		uses := s.users[name]
 		if uses == nil {
 			uses = &pieceUses{}
 			s.users[name] = uses
 		}
-		if uses.count++; file != 0 {
+		if uses.count++; past == nil {
 			uses.files = append(uses.files, file)
+		} else {
+			uses.past = append(uses.past, *past)
 		}
 	}
 }
@@ -61,6 +71,14 @@ func (a *Auditor) Users(name chunk.Name) []ident.Ino {
 		return uses.files
 	}
 	return []ident.Ino{name.Ino}
+}
+
+// PastUsers returns the old versions of files that have bytes in one of the Bases.
+func (a *Auditor) PastUsers(name chunk.Name) []PastUser {
+	if uses := a.shared.users[name]; uses != nil {
+		return uses.past
+	}
+	return nil
 }
 
 // HasSnapshot reports whether the shard has its part of a snapshot.
@@ -89,8 +107,14 @@ func (a *Auditor) pastRow(key string, raw []byte) {
 	if r.row[0] != classChunk {
 		return
 	}
+	user := &PastUser{Ino: ino}
+	for _, m := range s.marks {
+		if written < m.Pos && m.Pos < r.pos && !m.Dropped && !m.IsPrivate() {
+			user.First, user.Last = cmp.Or(user.First, m.Number), m.Number
+		}
+	}
 	withValue(a, r.row, raw, func(row string, c chunkState) {
-		if s.use(0, number(row, 1), &c); c.needs(c.Version) && !s.patches[patchKey(c.Version, number(row, 1))] {
+		if s.use(ino, number(row, 1), &c, user); c.needs(c.Version) && !s.patches[patchKey(c.Version, number(row, 1))] {
 			a.wrong(ino, "the description of a write to it is missing from a snapshot")
 		}
 	})

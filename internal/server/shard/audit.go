@@ -16,6 +16,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/config"
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 	"github.com/shoal-fs/shoal/internal/server/tier"
@@ -267,13 +269,7 @@ func (o auditee) auditPack(ctx context.Context, auditor *namespace.Auditor, pack
 			if base.Name.IsLayer() {
 				what = fmt.Sprintf("some of its bytes from %d to %d cannot be read: %v", start, start+chunk.Size, err)
 			}
-			files := auditor.Users(base.Name)
-			for _, ino := range files {
-				findings = append(findings, audit.Finding{Ino: ino, What: what})
-			}
-			if len(files) == 0 {
-				findings = append(findings, audit.Finding{Ino: base.Name.Ino, What: "in an old version, which only snapshots have, " + what})
-			}
+			findings = append(findings, findingsOfUsers(auditor, &o.host.config.Load().Snapshots, base.Name, what)...)
 		}
 	}
 	if contents.Fault != nil && len(findings) == 0 {
@@ -281,4 +277,27 @@ func (o auditee) auditPack(ctx context.Context, auditor *namespace.Auditor, pack
 		findings = append(findings, audit.Finding{What: what, Harmless: true})
 	}
 	return findings, bytes, nil
+}
+
+// findingsOfUsers returns one for each file, and each old version of one, that has bytes in a base.
+func findingsOfUsers(auditor *namespace.Auditor, all *config.Snapshots, base chunk.Name, what string) (findings []audit.Finding) {
+	for _, ino := range auditor.Users(base) {
+		findings = append(findings, audit.Finding{Ino: ino, What: what})
+	}
+	old := audit.Finding{Ino: base.Ino, What: "in an old version, which only snapshots have, " + what}
+	for _, user := range auditor.PastUsers(base) {
+		var having []fsop.Snapshot
+		for _, s := range all.Kept {
+			if user.First <= s.Number && s.Number <= user.Last {
+				having = append(having[:min(len(having), 1)], fsop.Snapshot{Number: s.Number, Name: s.Name})
+			}
+		}
+		if len(having) > 0 {
+			findings = append(findings, audit.Finding{Ino: user.Ino, What: old.What, Snapshots: having})
+		}
+	}
+	if len(findings) == 0 {
+		findings = append(findings, old)
+	}
+	return findings
 }
