@@ -28,6 +28,7 @@ func salvageCommand() *cobra.Command {
 	var target reach
 	var accept, nodesEnded bool
 	var startEmpty []uint
+	var ruling string
 	cmd := &cobra.Command{
 		Use:   "salvage",
 		Short: "Bring back shards that have lost their journals, or a tree that has lost its configuration",
@@ -42,7 +43,10 @@ The command gives a time before which no change is lost, and lists the files tha
 		Example: "  shoal salvage --bucket s3://studio/shoal --credential /etc/shoal/admin.pem --accept-loss",
 		Args:    takes(""),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			o := salvage.Options{Random: ident.NewRandom(), NodesEnded: nodesEnded}
+			o := salvage.Options{Random: ident.NewRandom(), NodesEnded: nodesEnded, UnlistedRuns: salvage.Ruling(ruling)}
+			if ruling != "" && o.UnlistedRuns != salvage.KeepRuns && o.UnlistedRuns != salvage.DropRuns {
+				return misuse(cmd, fmt.Errorf("--unlisted-runs takes keep or drop, and not %q", ruling))
+			}
 			for _, shard := range startEmpty {
 				if shard >= ident.MaxShards {
 					return misuse(cmd, fmt.Errorf("there is no shard %d", shard))
@@ -65,6 +69,7 @@ The command gives a time before which no change is lost, and lists the files tha
 	}
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up what is lost for good, and put the shards back in service")
 	cmd.Flags().BoolVar(&nodesEnded, "all-nodes-ended", false, "state that no node runs, which is needed if the configuration and the watermarks are both missing")
+	cmd.Flags().StringVar(&ruling, "unlisted-runs", "", "keep or drop the runs that the history lacks, if the command has refused to guess")
 	cmd.Flags().UintSliceVar(&startEmpty, "start-empty", nil, "`shards` that are to start empty if none of their checkpoints can be read")
 	return addTimeout(target.forAdmin(cmd), 0)
 }

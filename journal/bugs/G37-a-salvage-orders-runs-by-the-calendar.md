@@ -1,13 +1,26 @@
-# G37: a salvage without watermarks orders runs by the calendar
+# G37: a salvage without watermarks ordered runs by the calendar
 
-**Open.** Found by a model that [read every use of the calendar](../calendars.md).
+**Narrowed.** Found by a model that [read every use of the calendar](../calendars.md).
 
-**How it shows.** A run's calendar is an hour ahead, and a backup is then copied over the bucket, as releases up to 0.3.0 restored one. The configuration and the watermarks are lost. The salvage brings the undone run back.
-With a calendar that was behind, and a history that lacks its last entry, the later run is passed over. In our one try of that, the salvage then found no checkpoint and refused.
-Without later watermarks, nothing contradicts [a checkpoint's wrong time](G34-a-wrong-time-that-has-passed.md) either, so the report can vouch for too much.
+**How it showed.** A run's calendar is an hour ahead, and a backup is then copied over the bucket, as releases up to 0.3.0 restored one. The configuration and the watermarks are lost. The salvage brought the undone run back.
+With a calendar that was behind, and a history that lacks its last entry, the later run was passed over.
 
-**Cause.** A seal of a run that the history lacks is either undone, or later than the history. Two runs from one backup share their epochs and positions, so only their times tell which.
+**Cause.** A seal that the history's last entry disowns is either undone, or later than the history. Only its time was asked which. We had believed that nothing else could tell.
 
-**Passed over.** To discount a seal from the future helps only until its time has passed, and would drop a true later run whose calendar was ahead. To refuse every such salvage would stop those that sound calendars decide rightly.
+**Fix.** No time decides alone any more (`salvage/runs.go`).
 
-**Test.** `fsck.TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead` is marked.
+| The seal's run | What the salvage does |
+| --- | --- |
+| has an entry of its own in the history | It passes the seal over. That entry is earlier than the last, which does not descend from it. This is every ordinary case, and needs no calendar. |
+| has none, and its epoch and its time agree on whether it is later than the last entry | It goes by them. A later run now joins the lineage, where the whole lineage used to be dropped. |
+| has none, and they disagree | It refuses, until the operator passes `--unlisted-runs keep` or `drop`. |
+| is of a release up to 0.2.0, which names no life and skips no epochs | It refuses likewise. |
+
+**Passed over.** To refuse whenever an entry is missing would also stop the repeat of a salvage, whose own seals have no entry. So a wrong calendar still decides wrongly if the undone run's entry was deleted before the backup was copied in, since the restored run then skipped no epochs.
+
+**Cost.** One more flag after [a way back to 0.2.0](O42-the-way-back-without-watermarks.md), if the configuration and the watermarks are both lost. That bug's test now demands the refusal, and then the same tree as before.
+
+**Tests.** `fsck.TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead`, which was marked, and `TestASalvageRefusesToGuessWhetherARunWasUndone`.
+
+**Still open.** Without later watermarks, nothing contradicts [a checkpoint's wrong time](G34-a-wrong-time-that-has-passed.md), so the report can vouch for too much. The store's own time for the object could, but our listings do not carry that. Nothing was tried.
+`fsck.TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime` is marked.

@@ -69,8 +69,29 @@ func TestASalvageWithNoWatermarksBringsNothingUndoneBackToAQuietShard(t *testing
 }
 
 func TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead(t *testing.T) {
-	knownbug.Open(t, "G37", "the salvage has taken the undone run")
 	salvageAQuietShard(t, time.Hour)
+}
+
+func TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime(t *testing.T) {
+	knownbug.Open(t, "G37", "after a write that is lost")
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1}, func(w *world) {
+		const ahead = 5 * time.Minute
+		for _, by := range []time.Duration{ahead, -ahead} {
+			for _, name := range w.Names(simcluster.AllNodes) {
+				w.Clock(string(name)).Jump(by)
+			}
+			if w.put(ident.Root, by.String(), 1000); by > 0 {
+				w.must(w.Admin().Flush(w.ctx, nil))
+			}
+		}
+		written := time.Now()
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{watermark.Key(w.config().Cluster)}))
+		time.Sleep(2 * ahead)
+		if bound := w.plan(salvage.Options{}).KeptBefore(); bound.After(written) {
+			w.Errorf("it gives a time %v after a write that is lost", bound.Sub(written))
+		}
+	})
 }
 
 // salvageAQuietShard sets the calendars ahead for the run that is undone.
@@ -117,6 +138,42 @@ func TestASalvageDoesNotGoByAHistoryThatLacksTheLatestLife(t *testing.T) {
 		w.startAll()
 		w.expect(frame, contents("monday", 1000))
 	})
+}
+
+// The run's epochs are after the history's end, and its times are before that.
+func TestASalvageRefusesToGuessWhetherARunWasUndone(t *testing.T) {
+	for _, ruling := range []salvage.Ruling{salvage.KeepRuns, salvage.DropRuns} {
+		t.Run(string(ruling), func(t *testing.T) {
+			simulate(t, simcluster.Options{Seed: 88, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+				w.put(ident.Root, "sunday", 1000)
+				w.must(w.Stop(w.ctx))
+				objects := w.NewBucket()
+				w.must(simcluster.CopyBucket(w.ctx, w.Bucket, objects))
+				for _, name := range w.Names(simcluster.AllNodes) {
+					w.Clock(string(name)).Jump(-time.Hour)
+				}
+				w.startAll()
+				w.put(ident.Root, "monday", 1000)
+				w.must(w.Stop(w.ctx))
+				c := w.config()
+				latest, err := watermark.History(w.ctx, config.NewStore(w.Bucket, ident.SeededRandom(1)), c.Cluster, c.Begun)
+				w.must(err)
+				w.must(simcluster.CopyBucket(w.ctx, objects, w.Bucket)) // Both runs now have their checkpoints.
+				w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(c.Cluster), latest[0].Key}))
+				w.Wipe(simcluster.AllNodes)
+
+				undecided := salvage.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1), Cluster: c.Cluster, NodesEnded: true}
+				if _, err := undecided.Examine(w.ctx); !errors.Is(err, salvage.ErrRunsInDoubt) {
+					w.Fatalf("without a ruling it gives %v", err)
+				}
+				w.must(w.plan(salvage.Options{UnlistedRuns: ruling}).Apply(w.ctx))
+				w.startAll()
+				if kept := w.inoOf(ident.Root, "monday") != 0; kept != (ruling == salvage.KeepRuns) || w.inoOf(ident.Root, "sunday") == 0 {
+					w.Errorf("whether the later run is kept is %v, or the earlier is lost", kept)
+				}
+			})
+		})
+	}
 }
 
 func salvageAfterARestore(t *testing.T, lose func(*world)) {

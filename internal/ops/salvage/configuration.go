@@ -98,16 +98,17 @@ func (p *Plan) readHistory(ctx context.Context) error {
 	}
 	latest := entries[len(entries)-1]
 	// No seal is stored before the ledger has had some life. So an earlier release's ledger has been put back over all of those.
-	p.wentBack = p.o.wentBack || !p.ListsLost && len(p.ledger.Lives) == 0
-	if p.ListsLost && !p.o.withoutLineage {
+	p.wentBack = slices.Contains(p.o.laterLives, 0) || !p.ListsLost && len(p.ledger.Lives) == 0
+	if p.ListsLost && !p.wentBack {
 		entry, err := latest.Read(ctx, p.store)
 		if err != nil {
 			return err
 		}
 		p.ledger.Ledger = &watermark.Ledger{
-			Shards: entry.Shards, Lives: entry.Lives, LivesSince: entry.LivesSince, LivesForgotten: entry.LivesForgotten, Recorded: entry.Recorded,
+			Shards: entry.Shards, Lives: slices.Concat(entry.Lives, p.o.laterLives), LivesSince: entry.LivesSince, LivesForgotten: entry.LivesForgotten,
 			ACLs: entry.ACLs, Audit: entry.Audit, Evicted: entry.Evicted, Snapshots: config.Snapshots{Schedule: entry.Snapshots.Schedule},
 		}
+		p.strangers = &strangers{history: entries, recorded: entry.Recorded, ruling: p.o.UnlistedRuns, later: map[ident.CacheID]bool{}}
 	}
 	revoked, err := watermark.Revocations(ctx, p.store, entries, p.ledger.Revoked)
 	// The order stays, so that no later start needs to read the entries that this list begins with.

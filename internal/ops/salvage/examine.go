@@ -115,10 +115,10 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 	if s.search, err = s.objects.FindCheckpoint(ctx, s.id, newest, s.undone); err != nil {
 		return err
 	}
-	if since := s.config.LivesSince; s.ledger.Recorded != 0 { // after a way back, an earlier release's seals lie behind the upgrade's
+	if since := s.config.LivesSince; s.strangers != nil { // after a way back, an earlier release's seals lie behind the upgrade's
 		err := s.search.SampleSeals(ctx, since, since+math.MaxInt32, func(seal *tier.Seal) {
-			if mark, life, err := watermark.ParseNote(seal.Note); err == nil && life == 0 && mark.At > s.ledger.Recorded {
-				s.outdatedByOlder.Store(true)
+			if mark, life, err := watermark.ParseNote(seal.Note); err == nil && life == 0 {
+				s.strangers.meet(life, seal.Epoch, mark)
 			}
 		})
 		if err != nil {
@@ -156,12 +156,8 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 func (s *state) undone(seal *tier.Seal) bool {
 	mark, life, err := watermark.ParseNote(seal.Note)
 	disowned := err == nil && s.config.Disowns(life, seal.Epoch)
-	if disowned && s.ledger.Recorded != 0 && mark.At > s.ledger.Recorded {
-		if life == 0 {
-			s.outdatedByOlder.Store(true)
-		} else {
-			s.outdated.Store(true)
-		}
+	if disowned {
+		s.strangers.meet(life, seal.Epoch, mark)
 	}
 	s.disowned = s.disowned || disowned
 	return disowned

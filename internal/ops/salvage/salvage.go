@@ -61,6 +61,8 @@ type Options struct {
 	Serial  uint64
 	// NodesEnded is the operator's word that no node runs. It is needed only if the watermarks are missing too.
 	NodesEnded bool
+	// UnlistedRuns is needed only after ErrRunsInDoubt.
+	UnlistedRuns Ruling
 	// StartEmpty lists shards that are to start empty if their checkpoints cannot be read.
 	StartEmpty []ident.Shard
 	Random     *rand.Rand
@@ -70,8 +72,7 @@ type Options struct {
 	// lost. If it fails, the shards wait for another salvage.
 	Report func(*Plan) error
 
-	withoutLineage bool // the history is known to lack the latest life
-	wentBack       bool // since that is a run of an earlier release
+	laterLives []ident.CacheID // that the history is known to lack, as in strangers
 }
 
 // Plan is what a salvage would keep, or after Apply what it has kept.
@@ -92,10 +93,8 @@ type Plan struct {
 	config  *config.Config
 	ledger  storedLedger
 	pulses  *watermark.Pulses // if no node is to be running
-	// outdated is set by a seal that is later than the history's last entry, and of another life.
-	outdated atomic.Bool
-	// outdatedByOlder is the same for a seal of an earlier release.
-	outdatedByOlder atomic.Bool
+	// strangers is nil unless the history stands in for the watermarks.
+	strangers *strangers
 	// wentBack is set if an upgrade has been undone, and with it every seal that names a life.
 	wentBack bool
 	// missing says for some blank shards why they must count as having lost their objects.
@@ -202,8 +201,10 @@ func (o Options) Examine(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return p, err
 	}
-	if p.outdated.Load() || p.outdatedByOlder.Load() {
-		o.withoutLineage, o.wentBack = true, !p.outdated.Load()
+	if later, err := p.strangers.settle(); err != nil {
+		return p, err
+	} else if len(later) > 0 {
+		o.laterLives = slices.Concat(o.laterLives, later)
 		return o.Examine(ctx)
 	}
 	if err := p.settleBlank(ctx); err != nil {

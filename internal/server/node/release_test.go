@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -94,7 +95,12 @@ func salvageAfterTheWayBack(t *testing.T, writtenSince, withoutWatermarks bool) 
 		}
 		check(t, s.bucket.Delete(t.Context(), []string{config.Key}))
 		o := salvage.Options{Bucket: s.bucket, Random: ident.SeededRandom(4), Cluster: must(creds.Load(filepath.Join(s.dir, "node.pem"))).Cluster()}
-		o.NodesEnded = withoutWatermarks
+		if o.NodesEnded = withoutWatermarks; withoutWatermarks { // Only a calendar could say which of the two releases ran last.
+			if _, err := o.Examine(t.Context()); !errors.Is(err, salvage.ErrRunsInDoubt) {
+				t.Fatalf("without a ruling it gives %v", err)
+			}
+			o.UnlistedRuns = salvage.KeepRuns
+		}
 		check(t, must(o.Examine(t.Context())).Apply(t.Context()))
 		s.start(5)
 		defer s.crash()

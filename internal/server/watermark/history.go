@@ -33,7 +33,7 @@ func historyPrefix(cluster ident.Cluster) string { return historyFolder + cluste
 type Entry struct {
 	Key         string
 	Begun       ident.Epoch // as in the configuration
-	life        ident.CacheID
+	Life        ident.CacheID
 	revocations int
 	sum         uint64 // of those
 }
@@ -72,7 +72,7 @@ func History(ctx context.Context, store *config.Store, cluster ident.Cluster, si
 		}
 		for _, object := range page {
 			e := Entry{Key: object.Key}
-			if _, err := fmt.Sscanf(e.Key, prefix+entryFormat, &e.Begun, &e.life, &e.revocations, &e.sum); err == nil {
+			if _, err := fmt.Sscanf(e.Key, prefix+entryFormat, &e.Begun, &e.Life, &e.revocations, &e.sum); err == nil {
 				entries = append(entries, e)
 			}
 			after = e.Key
@@ -115,7 +115,7 @@ func CheckNotCopiedOver(ctx context.Context, store *config.Store, c *config.Conf
 
 func isAhead(entries []Entry, c *config.Config) bool {
 	return slices.ContainsFunc(entries, func(e Entry) bool {
-		return e.Begun >= c.Begun && (!c.Lineage().Includes(e.life, 0) || e.revocations > len(c.Revoked))
+		return e.Begun >= c.Begun && (!c.Lineage().Includes(e.Life, 0) || e.revocations > len(c.Revoked))
 	})
 }
 
