@@ -32,6 +32,9 @@ func (p *plan) balance() {
 		slices.ContainsFunc(p.nodes, unheard) && !p.joinsOver(joinTimeout) || !p.joinsOver(joinLull) {
 		return
 	}
+	if slices.ContainsFunc(open, (*node).quits) && slices.ContainsFunc(p.nodes, func(n *node) bool { return n.Departing() }) {
+		return // It is about to follow.
+	}
 	if !evenlyOwned(open) {
 		p.balanceOwners(open)
 		return

@@ -147,7 +147,7 @@ func (p *plan) unstarted(shard ident.Shard) (segments int) {
 
 // replaceReplicas gives a served shard better replicas, by a handoff to the same owner.
 func (p *plan) replaceReplicas() {
-	wanted := p.storingZones()
+	wanted, waiting := p.storingZones(), p.awaitingDepartures()
 	for shard := range p.eachShard {
 		if !p.settled(shard) {
 			continue
@@ -161,7 +161,7 @@ func (p *plan) replaceReplicas() {
 		for _, replica := range newest.Replicas {
 			n := p.holder(replica)
 			absent = absent || n.gone()
-			if !n.gone() && !n.Leaving && !n.relieved() {
+			if !n.gone() && (!n.Leaving || waiting[n]) && !n.relieved() {
 				staying++
 			}
 		}
@@ -208,17 +208,22 @@ func (p *plan) evacuate() {
 	if len(p.openNodes()) == 0 {
 		return
 	}
+	waiting := p.awaitingDepartures()
 	for _, from := range p.nodes {
 		// A stop needs a handoff only from an owner that could not flush.
 		cannotFlush := from.estranged || from.Fault == config.NoBucket || p.othersFlushBetter(from)
-		if !cannotFlush && (p.Run != config.Running || !from.Leaving && !from.ailing()) || p.unhurried(from) {
+		if !cannotFlush && (p.Run != config.Running || !from.Leaving && !from.ailing() || waiting[from]) || p.unhurried(from) {
 			continue
+		}
+		stays := func(n *node) bool { return from.reaches(n) && !n.quits() }
+		if !slices.ContainsFunc(p.possibleOwners(), stays) {
+			stays = from.reaches
 		}
 		for _, shard := range slices.Clone(from.owns) {
 			if !p.settled(shard) || urgentMoves.Reached(from.moving) {
 				continue
 			}
-			if to := p.pickOwner(from.reaches, func(n *node) bool { return p.holds(n, shard) }); to != from && !urgentMoves.Reached(to.moving) {
+			if to := p.pickOwner(stays, func(n *node) bool { return p.holds(n, shard) }); to != from && !urgentMoves.Reached(to.moving) {
 				p.handOff(shard, to)
 			}
 		}

@@ -13,9 +13,8 @@ import (
 
 // stopIfAllQuit is the only way out for the last nodes, which cannot drain.
 func (p *plan) stopIfAllQuit() {
-	quits := func(n *node) bool { return n.alive() && n.report.Quitting }
-	stays := func(n *node) bool { return !n.dead && !n.Departing() && !quits(n) }
-	if p.Run == config.Running && slices.ContainsFunc(p.nodes, quits) && !slices.ContainsFunc(p.nodes, stays) {
+	stays := func(n *node) bool { return !n.dead && !n.Departing() && !n.quits() }
+	if p.Run == config.Running && slices.ContainsFunc(p.nodes, (*node).quits) && !slices.ContainsFunc(p.nodes, stays) {
 		p.Run, p.changed = config.Settling, true
 	}
 }
