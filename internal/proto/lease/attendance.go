@@ -74,10 +74,9 @@ func (g *Grantor) ownAttendance(has uint64) *attendance {
 	defer g.mu.RUnlock()
 	for holder, s := range g.sessions {
 		switch s.mu.Lock(); {
-		case s.contactPolled == 0:
-		case s.left:
+		case s.left: // Even one that had no contact may be in the bucket's list, from which a node that was down learns of it.
 			own.Left = append(own.Left, holder)
-		case now.Sub(s.contactPolled) >= presentFor:
+		case s.contactPolled == 0, now.Sub(s.contactPolled) >= presentFor:
 		case s.saidBehind:
 			own.Behind = append(own.Behind, holder)
 		default:
