@@ -28,6 +28,7 @@ Beside twelve readers on a downlink of 0.5 Mbit/s a look still takes 11 to 20 s,
 
 **Cost.** After a pause the bound must grow again, and it doubles with each commit. On a fast link, 16 MiB from an idle mount took 0.65 s in place of 0.55 in writes of 4 KiB, 0.17 in place of 0.12 in writes of 128 KiB, and 0.15 in place of 0.13 in writes of 1 MiB.
 Those are medians of seven alternating runs on four crowded cores. A distant workstation pays up to six more round trips for a frame.
+A job that scatters small writes over thousands of files now waits for them as it writes, at about 100 a second for each shard at 300 ms. They were saved no faster before.
 
 **Tests.** `TestAMountThatSavesNothingSoonPromisesNothing`, `TestTheBoundOnUnsavedBytesIsAboutASecondsWorth`, `TestNothingIsPromisedDuringALongRecall`, and the two of `TestARecalledFileGoesFirst`.
 `TestAQuotaLeavesAPrefixOfTheUnsavedWrites` holds all saves back while it writes 2 MiB. It now leaves the pacing out by its rule, and keeps its writes and its checks. So does `TestASalvageDoesNotMendAFileThatHasLostAnUnsavedWrite`.

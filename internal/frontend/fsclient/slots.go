@@ -14,9 +14,9 @@ const (
 	// maxWrites leaves slots for other changes while writes wait for a full journal, or for a write lease to close.
 	maxWrites = fsop.MaxSlots * 3 / 4
 	// maxWriteBacks are apart from those, since another client's write-backs may in turn be waiting for them.
-	maxWriteBacks = fsop.MaxSlots / 8
+	maxWriteBacks = maxUnhurried + fsop.MaxSlots/32
 	// maxUnhurried leaves some of those to the files that other clients wait for.
-	maxUnhurried = maxWriteBacks * 3 / 4
+	maxUnhurried = fsop.MaxSlots / 8
 )
 
 // slots are the client's places for changes in flight. Each shard has its own, so changes that wait for one shard hold
