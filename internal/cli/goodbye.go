@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 )
 
 // A client that dies without a goodbye is awaited for a day. So once a command has one, a hangup or the end of its output's
@@ -21,6 +22,9 @@ type goodbyeKey struct{}
 type signalled syscall.Signal
 
 func (s signalled) Error() string { return syscall.Signal(s).String() }
+
+// Unwrap keeps a dropped terminal from calling a job of the cluster off.
+func (signalled) Unwrap() error { return trees.ErrDetached }
 
 // dialClient is fsclient.Dial for a command.
 func dialClient(ctx context.Context, opts fsclient.Options) (*fsclient.Client, error) {

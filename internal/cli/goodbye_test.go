@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/ops/trees"
 )
 
 // goodbyeVariable names the file that stands for a command's goodbye.
@@ -24,6 +26,9 @@ func printUntilSignalled(goodbye string) {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGPIPE) // as a broken connection does
 		for clock.Sleep(ctx, 10*time.Millisecond) == nil {
 			fmt.Println("a line")
+		}
+		if !errors.Is(context.Cause(ctx), trees.ErrDetached) { // A job would be called off.
+			return nil
 		}
 		return os.WriteFile(goodbye, nil, 0o600)
 	})

@@ -15,7 +15,7 @@ Apart from that, 14 million leases of clients that had closed went through hando
 | A table dropped a key only when it changed, or to make room. | Once a minute, a table that has lost a holder drops the keys that have none left. |
 | Commands died of SIGPIPE and SIGHUP. | Once a command has a client, those cancel it. It says goodbye, and exits with 141 or 129. |
 
-After the fix the first case peaked at 349 MiB, against 301 before the crash, and used 11 to 14% of a core, as with clients that close.
+After the fix the first case peaked at 349 MiB, against 301 before the crash, and used 11 to 14% of a core, as with clients that close. The second stored nothing, and peaked at 298 MiB.
 
 **Cost.** After a takeover among many dead clients, a shard keeps old answers for up to a day. It never keeps more of them than the marks would have been. A dead client still has a session on each node, and costs the shards that it has used.
 
@@ -23,3 +23,4 @@ After the fix the first case peaked at 349 MiB, against 301 before the crash, an
 
 **Tests.** Those in `lease/departed_test.go`, `TestAShardMarksNoDeadClientThatHasNotUsedIt`, `TestAWriteOutlastsALongCutAndATakeoverAmongDeadClients` and `TestACommandSaysGoodbyeAtAHangupOrWithoutAReader`.
 The first version also noted the runners of jobs as users of a shard, which `TestANodeThatJoinsDuringAJobAwaitsNoRunner` caught.
+A tester, a model, found that a hangup then called a clone off, as Ctrl-C does. It now leaves the job running, which `TestACommandThatLosesItsTerminalLeavesItsJobRunning` shows.

@@ -77,3 +77,7 @@ var CheckedBackups = Gate{6, "pruning by a backup's lists"}
 
 // JudgedWriters is the level from which a file keeps the writers whose bytes are gone, and says when another has overtaken each.
 var JudgedWriters = Gate{7, "awaiting all of a file's writers"}
+
+// TakeoverTimes lets a handoff carry the time of a takeover, in place of each client that it has lost track of. A node of 0.6.0
+// would ignore that, and purge files that those have open.
+var TakeoverTimes = Gate{7, "handing shards over without their dead clients"}

@@ -70,6 +70,9 @@ type order struct {
 	target, source place
 }
 
+// ErrDetached is a cause for the end of a context that leaves the cluster to go on with a job, as the caller's death would.
+var ErrDetached = errors.New("the command no longer waits for its job")
+
 // follow starts a job, or joins the same one, and follows it to its end. If ctx ends first, it tries to call the job off.
 func (j order) follow(ctx context.Context, snapshot ident.Epoch) error {
 	if j.client.Facts().ReadOnly {
@@ -81,7 +84,9 @@ func (j order) follow(ctx context.Context, snapshot ident.Epoch) error {
 	}
 	for req := (treejob.Request{Spec: spec, WillConfirm: spec.IsRemoval()}); ; req.Follow = true {
 		status, err := j.client.AskJob(ctx, new(req))
-		if err != nil && ctx.Err() != nil {
+		if err != nil && errors.Is(context.Cause(ctx), ErrDetached) {
+			return context.Cause(ctx)
+		} else if err != nil && ctx.Err() != nil {
 			return j.withdraw(ctx, req)
 		} else if err != nil {
 			return err

@@ -2,6 +2,7 @@ package trees_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -121,6 +122,21 @@ func TestAnInterruptedCommandSaysWhatBecomesOfItsJob(t *testing.T) {
 		} else {
 			s.wantRoot("[]")
 		}
+	})
+}
+
+func TestACommandThatLosesItsTerminalLeavesItsJobRunning(t *testing.T) {
+	withShot(t, func(s studio) {
+		s.must(s.tree.MkdirAll("shot"+strings.Repeat(deepFolder, 10), 0o755))
+		want := s.describe("shot")
+		ctx, cancel := context.WithCancelCause(s.ctx)
+		defer cancel(nil)
+		time.AfterFunc(10*time.Millisecond, func() { cancel(trees.ErrDetached) })
+		if err := s.job(root).Clone(ctx, "/shot", "/branch"); !errors.Is(err, trees.ErrDetached) {
+			s.Errorf("the clone gives %v", err)
+		}
+		time.Sleep(time.Minute)
+		s.wantTree("branch", want)
 	})
 }
 
