@@ -247,6 +247,11 @@ func (c *Client) keepLocks(ctx context.Context, inodes []ident.Ino) error {
 	return nil
 }
 
+// MayHaveLostLocks reports whether CheckLocks could fail for any file of an inode. It sends nothing.
+func (c *Client) MayHaveLostLocks(ino ident.Ino) bool {
+	return c.locks.everLost.Load() || c.locksInDoubt(ino)
+}
+
 func (c *Client) locksInDoubt(ino ident.Ino) bool {
 	c.locks.mu.Lock()
 	defer c.locks.mu.Unlock()
@@ -264,8 +269,8 @@ func (f *File) confirmLocks(ctx context.Context) error {
 	return f.client.keepLocks(ctx, []ident.Ino{f.ino})
 }
 
-// checkLocks fails if a lock taken through f has been lost. After a long silence it asks the owner first.
-func (f *File) checkLocks(ctx context.Context) error {
+// CheckLocks fails if a lock taken through f has been lost. After a long silence it asks the owner first.
+func (f *File) CheckLocks(ctx context.Context) error {
 	if f.locked.Load() && f.client.locksInDoubt(f.ino) {
 		if err := f.confirmLocks(ctx); err != nil {
 			return err

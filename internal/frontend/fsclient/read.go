@@ -27,7 +27,7 @@ func (f *File) View(ctx context.Context, buf []byte, offset uint64, held *Held) 
 		return nil, nil
 	}
 	data, err := f.readCurrent(ctx, buf, offset, held)
-	return data, cmp.Or(err, f.checkLocks(ctx))
+	return data, cmp.Or(err, f.CheckLocks(ctx))
 }
 
 // ReadVersion is Read of the version that inode, from Stat, describes, leased or not. If that version's bytes are gone,
@@ -54,7 +54,7 @@ func (f *File) inPieces(ctx context.Context, buf []byte, offset uint64, view fun
 		piece := buf[total:min(total+fsop.MaxIO, len(buf))]
 		data, err := view(piece, offset+uint64(total), held)
 		// A lock that is held after the read was held during it.
-		if err = cmp.Or(err, f.checkLocks(ctx)); err != nil {
+		if err = cmp.Or(err, f.CheckLocks(ctx)); err != nil {
 			return total, err
 		}
 		total += copy(piece, data) // copying a slice onto itself costs nothing
