@@ -14,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 func withGanesha(t *testing.T, acls bool) (_ *devcluster.Cluster, worker folder, _ *nfsConn) {
@@ -101,6 +102,19 @@ func TestGaneshaListsAFolderWhileAFileThereIsRemoved(t *testing.T) {
 		return errors.Join(worker.write("job.lock", "mine"), os.Remove(worker.path("job.lock")))
 	}
 	beside(t, 300, lockAndUnlock, func() error { return artist.listWithSizes("") })
+}
+
+func TestGaneshaOpensAFileWhileItIsRepublished(t *testing.T) {
+	knownbug.OnRequest(t, "E217")
+	_, worker, artist := withGanesha(t, false)
+	must(t, worker.publish("wood", "first"))
+	beside(t, 500, func(int) error { return worker.publish("wood", "next") }, func() error {
+		const stale nfsStatus = 70
+		if _, err := artist.open("wood"); errors.Is(err, stale) {
+			return err
+		}
+		return nil
+	})
 }
 
 func TestAnOpenFileOutlivesItsNameThroughGanesha(t *testing.T) {

@@ -175,7 +175,7 @@ func (b *backedOpens) Fill(r *request) {
 	defer done()
 	var data []byte
 	err := b.layer.pages.underLease(ctx, h.node, &fill{from: in.Offset, to: in.Offset + uint64(len(buf)), side: backingSide}, func() (err error) {
-		if data, err = readPages(ctx, b.layer, h, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
+		if data, err = readPages(ctx, r, b.layer, h, buf, in.Offset); err == nil && padsPages(len(buf), len(data)) {
 			if uint64(len(buf)) == pageSize { // a fault asks for its page alone once read-ahead has been refused
 				h.node.trimBacking()
 			}

@@ -118,19 +118,34 @@ func (p *pages) stillHas(n *node, version ident.Pos, given *pageDigest) bool {
 	return same
 }
 
-// checkNotMisled is for a fill that has its leases.
-func (p *pages) checkNotMisled(ctx context.Context, h *handle) error {
+// checkNotMisled is for a fill that has its leases. isRead reports whether its caller is one that late pages cannot have reached.
+func (p *pages) checkNotMisled(ctx context.Context, h *handle, isRead func() bool) error {
 	n := h.node
 	n.mu.Lock()
-	defer n.mu.Unlock()
 	for h.suspected > 0 {
 		if err := n.await(ctx); err != nil {
+			n.mu.Unlock()
 			return err
 		}
 	}
-	if !h.misled {
+	misled := h.misled
+	if n.mu.Unlock(); !misled || isRead() {
 		return nil
 	}
 	p.log.Error("a mapping may have shown old bytes while this mount was frozen or starved, so it gets SIGBUS: run its job again", "inode", n.ino)
 	return unix.EIO
+}
+
+// isCheckedRead reports whether a fill is known to be for a read which has asked the mount first, as each one before it has.
+func (files *openFiles) isCheckedRead(r *request, n *node) bool {
+	if !files.conn.ChecksEachRead() {
+		return false
+	}
+	defer files.actFor(r)()
+	seen := transfersOf(r)
+	if len(seen) != 1 || seen[0].Writes {
+		return false
+	}
+	_, isOfFile := seen[0].In(files.conn.Device(), uint64(n.ino))
+	return isOfFile
 }

@@ -44,6 +44,7 @@ type Options struct {
 	Confined    bool  // make nosuid, nodev and NoExec hold on every bind mount, whatever its flags
 	ACLs        bool  // ask for what ChecksACLs reports
 	MapDirect   bool  // ask for what MapsDirect reports, which Linux has from 6.6 on
+	CachedReads bool  // ask for what ChecksEachRead reports, unless the kernel agrees to MapDirect
 	PassThrough bool  // ask for what PassesThrough reports, which Linux has from 6.9 on
 	DirtyBytes  int64 // unless zero, the most that mappings may have changed
 	Inbox       *Inbox
@@ -97,6 +98,9 @@ func Mount(opts Options) (*Conn, error) {
 	}
 	if opts.ACLs {
 		wanted |= fuse.CAP_POSIX_ACL | fuse.CAP_DONT_MASK
+	}
+	if opts.CachedReads {
+		wanted |= fuse.CAP_AUTO_INVAL_DATA
 	}
 	if opts.PassThrough {
 		wanted |= fuse.CAP_PASSTHROUGH

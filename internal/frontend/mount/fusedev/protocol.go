@@ -110,6 +110,9 @@ func (c *Conn) handshake(wanted uint64) error {
 		return fmt.Errorf("the kernel speaks FUSE %d.%d: Linux 5.14 or later is needed", in.Major, in.Minor)
 	}
 	flags := in.Flags64() & wanted
+	if flags&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 { // Reads are then direct, and the kernel must not drop pages that have stores.
+		flags &^= fuse.CAP_AUTO_INVAL_DATA
+	}
 	c.inbox.shared.flags.Store(flags)
 	c.inbox.shared.minor.Store(uint64(in.Minor))
 	r.Reply(Bytes(&fuse.InitOut{
@@ -135,3 +138,8 @@ func (c *Conn) Dir() string { return c.dir }
 
 // ChecksACLs reports whether the kernel asks for POSIX ACLs, and checks them.
 func (c *Conn) ChecksACLs() bool { return c.inbox.shared.flags.Load()&fuse.CAP_POSIX_ACL != 0 }
+
+// ChecksEachRead reports whether the kernel asks for a file's attributes before each read through its page cache.
+func (c *Conn) ChecksEachRead() bool {
+	return c.inbox.shared.flags.Load()&fuse.CAP_AUTO_INVAL_DATA != 0
+}
