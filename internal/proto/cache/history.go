@@ -22,6 +22,13 @@ type history struct {
 	present members
 	since   time.Time
 	past    []pastSet
+	owners  []ownership // by shard
+}
+
+// ownership has the addresses of a shard's owner and of the one before, which has kept what it could not send to a holder.
+type ownership struct {
+	present, former string
+	moved           time.Time
 }
 
 type pastSet struct {
@@ -48,6 +55,14 @@ func (h *history) observe(p *placement) {
 		return
 	}
 	h.epoch = p.table.Epoch
+	if len(h.owners) != p.table.Shards() {
+		h.owners = make([]ownership, p.table.Shards())
+	}
+	for i, was := range h.owners {
+		if owner, _ := p.table.Owners(ident.Shard(i)); owner != "" && owner != was.present {
+			h.owners[i] = ownership{owner, was.present, time.Now()}
+		}
+	}
 	if !sameMembers(h.present, p.caching) {
 		ended := h.presentSet()
 		h.present, h.since = p.caching, time.Now()
@@ -95,6 +110,16 @@ func (h *history) holders(hash nameHash, p *placement) (holders []*member) {
 		}
 	}
 	return holders
+}
+
+// formerOwner returns "" unless this node has lately seen the shard move.
+func (h *history) formerOwner(shard ident.Shard) (addr string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if int(shard) < len(h.owners) && time.Since(h.owners[shard].moved) < rememberFor {
+		return h.owners[shard].former
+	}
+	return ""
 }
 
 // export includes the present set, which the asker may already know to have ended.

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -29,6 +30,32 @@ func TestWhatAnOwnerHasHeldBackIsReadFromThereInEveryZone(t *testing.T) {
 		}
 		if gets := c.bucket.Stats().Gets; gets > 0 {
 			t.Errorf("%d GETs", gets)
+		}
+	})
+}
+
+func TestWhatAnOwnerHasHeldBackIsFoundAfterItsShardHasMoved(t *testing.T) {
+	withCluster(t, 6, func(t *testing.T, c *cluster, _ *Reader) {
+		const chunks = 30
+		giveShard := func(node int) {
+			c.config.Shards[0].Segments[0].Owner = c.config.Nodes[1+node].Boot
+			c.publish()
+			time.Sleep(time.Second)
+		}
+		c.flush(0, chunks, 20*chunk.BlockSize)
+		giveShard(4)
+		for n := range chunks {
+			c.services[4].Hold(testName(n), c.chunk(n))
+		}
+		c.grow(6)
+		time.Sleep(time.Second)
+		giveShard(9)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for n, r := 0, c.newReader(zoneOf(0)); n < chunks; n++ {
+			if _, err := r.Read(ctx, testName(n), 0, chunk.Size); err != nil || c.bucket.Stats().Gets > 0 {
+				t.Fatalf("chunk %d took %d GETs, and gave %v", n, c.bucket.Stats().Gets, err)
+			}
 		}
 	})
 }

@@ -78,7 +78,7 @@ func (s *Service) claim(name chunk.Name) bool {
 }
 
 // lenders returns the other nodes that may have a chunk, the likeliest first: those of this node's zone, and the rest.
-// The file's owner comes last of all, in any zone, since it has only what it could not send to a holder.
+// The file's owner and its last one come last of all, in any zone, since they have only what they could not send to a holder.
 func (s *Service) lenders(p *placement, name chunk.Name) (near, far []*member) {
 	hash := placeHash(name)
 	for _, m := range append(p.caching.holders(hash), s.history.holders(hash, p)...) {
@@ -91,9 +91,11 @@ func (s *Service) lenders(p *placement, name chunk.Name) (near, far []*member) {
 		}
 	}
 	owner, _ := p.table.Owners(name.Ino.Shard())
-	isOwner := func(m *member) bool { return m.addr == owner }
-	if m := p.all.best(hash, isOwner); m != nil && m.name != s.self.name && !slices.ContainsFunc(near, isOwner) && !slices.ContainsFunc(far, isOwner) {
-		far = append(far, m)
+	for _, addr := range []string{owner, s.history.formerOwner(name.Ino.Shard())} {
+		isOwner := func(m *member) bool { return m.addr == addr }
+		if m := p.all.best(hash, isOwner); m != nil && m.name != s.self.name && !slices.ContainsFunc(near, isOwner) && !slices.ContainsFunc(far, isOwner) {
+			far = append(far, m)
+		}
 	}
 	return near, far
 }
