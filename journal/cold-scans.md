@@ -35,6 +35,12 @@ Three nodes of the least memory, 528 MiB, shared five cores, with a bucket of 50
 ## The planter hid this
 `shoal bench tiering plant` made files in the order of their hashes, which is quick to write, so a page needed a few blocks. It now makes them in the order of their numbers.
 The figures for one huge folder in [du and find](du-and-find.md), and those for large shards in earlier releases, were taken on the old trees.
+One of them was measured again, in one run each on five shared cores: `du` of a million files in one folder, with ample memory. The large shards were not.
+
+| | planting | cold, entries a second | warm |
+| --- | --- | --- | --- |
+| 0.6.0, on its own tree | 20 s | 244,000 | 553,000 |
+| now, on the new tree | 22 s | 169,000 | 328,000 |
 
 ## What is left
 - A scan through a mount counts as a job. Its pages are short and its blocks on trial, but it shares the jobs' lane.
