@@ -105,15 +105,17 @@ That takeover may have reused the later positions, so the salvage gave them up. 
 
 The judge was wrong. It chose what to demand from the configuration at the first loss, which cannot have that takeover. It now looks again before the salvage, if the survivors have restarted.
 Of a shard that has lost such a takeover it demands all that the watermarks show to be committed, and of any other just what it did. Then 35 of 35 runs passed, and 8 of them met the case.
-`disaster.TestAnExcusedSalvageMustKeepWhatTheWatermarksShowCommitted` shows that the new demand can fail. This seed does not: a salvage that was made to keep only the checkpoint there passed 84 runs, probably because the checkpoint is seldom older than the watermarks in it.
+A test, which has gone with the excuse, showed that the new demand can fail. This seed does not: a salvage that was made to keep only the checkpoint there passed 84 runs, probably because the checkpoint is seldom older than the watermarks in it.
 
 A second reader found the new check looser than the old, in a case that the guarantees allow. It excused everything where no watermark gave a time, and now excuses nothing there. It still also excuses a takeover that a surviving replica shows to have started, where a salvage could be certain.
 
-| Passed over | Why |
+That excuse is gone again. Replicas now [note how far the log is committed](bugs/W110-a-salvage-gives-up-what-a-replica-has.md), and the judge is as strict as it first was.
+
+| Passed over at the time | Why |
 | --- | --- |
 | Demand nothing of such a shard but its bound | A salvage that keeps less and says so would pass |
 | Spare the disks that have come back | It changes the faults, and a second loss is worth trying |
-| Have replicas store how far the log is committed | It would keep those last two seconds, but changes the journal's format for a case that needs two losses and a restart. It was not built |
+| Have replicas store how far the log is committed | It would keep those last two seconds, but changes the journal's format for a case that needs two losses and a restart. It was built later, with no new format |
 
 ## Details as of 0.6.0
 

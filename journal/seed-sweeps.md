@@ -76,5 +76,5 @@ Those three were the failures among 4,350 seeds from 800,000 on, which ran on ca
 
 The aim was 3,000 seeds. 330 of the cluster ran from 920,000 on, and all passed. So did 1,229 of 1,230 disasters, of all five kinds.
 
-**Disaster 1930093 failed, and is not traced.** In its second disaster, shard 3 lost an unlink and a create from the last 0.4 s, which the judge says that a journal still had. Both were later than the time that the salvage gave, so it did not vouch for them.
-We do not know whether the salvage or the judge is wrong, or since when. It failed in 2 of 14 repeats, and has no marked test.
+**Disaster 1930093 failed.** In its second disaster, shard 3 lost an unlink and a create from the last 0.4 s, which the judge says that a journal still had. Both were later than the time that the salvage gave, so it did not vouch for them.
+It failed in 2 of 14 repeats, and was later traced to [the salvage](bugs/W110-a-salvage-gives-up-what-a-replica-has.md).

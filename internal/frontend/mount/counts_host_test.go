@@ -25,6 +25,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/server/journal"
 	"github.com/shoal-fs/shoal/internal/server/volume"
 	"github.com/shoal-fs/shoal/internal/testkit/devtest"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
@@ -138,6 +139,7 @@ func serveHost(dir string, shards int, stages []func(*simcluster.Cluster), answe
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	defer volume.RuleProofFollows.Omit()() // No answer waits for that sync, which comes at a time of its own.
+	defer journal.RuleNoteCommits.Omit()() // Nor does any for this one.
 	c, err := simcluster.Up(ctx, simcluster.Options{
 		Shards: shards, JournalBytes: 512 << 20, CacheBytes: 128 << 20, FlushAfter: time.Hour, Bucket: &bucket.MemoryOptions{},
 	})

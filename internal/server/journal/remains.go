@@ -39,7 +39,7 @@ func (s *Service) handleInspect(ctx context.Context, _ creds.Identity, req *seal
 		return nil, nil, err
 	}
 	_, durable := s.volume.State(volume.StreamID(req.Segment))
-	answer := &sealAnswer{Last: durable.Last, Committed: durable.Floor}
+	answer := &sealAnswer{Last: durable.Last, Committed: max(durable.Floor, s.notedCommits()[req.Segment])}
 	answer.Mark, _ = markOf(durable.Note) // the records count without it
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -109,7 +109,7 @@ func FindRemains(ctx context.Context, client *wire.Client, c *config.Config, sha
 }
 
 // CertainGiven is Certain, given that an owner is known to have committed its segment through a position. No takeover
-// replaces those records, but a volume that has restarted has forgotten which they are.
+// replaces those records, but a volume that has restarted may not have noted the last of them.
 func (r *Remains) CertainGiven(epoch ident.Epoch, owner ident.Boot, committed ident.Pos) ident.Pos {
 	if len(r.links) > 0 && r.links[len(r.links)-1].Epoch == epoch && slices.ContainsFunc(r.config.Shards[r.shard].WithDormant(),
 		func(s config.Segment) bool { return s.Epoch == epoch && s.Owner == owner }) {

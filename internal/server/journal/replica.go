@@ -90,7 +90,7 @@ func (s *Service) configureReplicas(c *config.Config) (owners int64) {
 	}
 	s.noteRestarts(c)
 	for _, stream := range s.volume.Streams() {
-		if stream.Epoch <= c.Epoch && replicas[config.SegmentID(stream)] == nil {
+		if stream.Epoch <= c.Epoch && replicas[config.SegmentID(stream)] == nil && (stream != commitStream || len(replicas) == 0) {
 			s.volume.Drop(stream)
 		}
 	}
@@ -200,8 +200,8 @@ func (s *Service) take(from ident.Boot, o *offer, records []volume.Record, now c
 	if o.Lease {
 		r.promise = max(r.promise, now.Add(clock.LeaseTerm))
 	}
-	r.committed, r.enough = max(r.committed, o.Committed), cmp.Or(o.Enough, r.enough)
-	r.visible = max(r.visible, o.Visible)
+	s.hearCommitted(r, o.Committed)
+	r.visible, r.enough = max(r.visible, o.Visible), cmp.Or(o.Enough, r.enough)
 	r.renewals.hear(o.Renewals, s.clock.Now())
 	s.volume.Trim(r.stream(), max(o.From, o.Trim))
 	s.trimClosed(o.Segment.Shard, o.Trim)

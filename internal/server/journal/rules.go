@@ -32,6 +32,7 @@ var (
 	RuleConsentInTwoSteps     = rule.Declare("an owner commits a mark between withholding its consent and giving it")
 	RuleStopWithdrawsConsent  = rule.Declare("an owner withdraws its consent before a handoff or a clean stop")
 	RuleSalvageReadsSuccessor = rule.Declare("a salvage reads the dormant successor too")
+	RuleNoteCommits           = rule.Declare("a replica notes on its disk how far its segments are committed")
 	RuleHungIsAbsent          = rule.Declare("a replica whose disk hangs answers no heartbeat")
 	RuleOverdraft             = rule.Declare("a full volume still takes the records that were admitted to it")
 )

@@ -73,6 +73,7 @@ type Service struct {
 	readAhead                                                   readAhead
 	reads                                                       stall.Guard   // of the volume, by those who can ask another replica
 	catchUpTurn, repairTurn, payloadTurn, pickTurn, ownReadTurn chan struct{} // semaphores
+	commitsHeard                                                chan struct{} // wakes runCommitNotes
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders
 	replicas map[config.SegmentID]*replica
@@ -107,16 +108,17 @@ func New(o Options) (*Service, error) {
 	s := &Service{
 		options: o, volume: o.Volume, clock: o.Clock, booted: o.Clock.Now(),
 		catchUpTurn: make(chan struct{}, maxCatchUps), repairTurn: make(chan struct{}, maxRepairs),
-		payloadTurn: make(chan struct{}, congestedFetches),
-		ownReadTurn: make(chan struct{}, ownReadsAtOnce),
-		pickTurn:    make(chan struct{}, picksForFlushes),
-		senders:     map[ident.Boot]*sender{},
-		peers:       map[ident.Volume]*peer{},
-		logs:        map[*Log]struct{}{},
-		written:     map[ident.Shard]ident.Epoch{},
-		waiting:     map[config.SegmentID]string{},
-		void:        map[config.SegmentID]ident.Epoch{},
-		spoilt:      map[config.SegmentID]bool{},
+		payloadTurn:  make(chan struct{}, congestedFetches),
+		ownReadTurn:  make(chan struct{}, ownReadsAtOnce),
+		pickTurn:     make(chan struct{}, picksForFlushes),
+		commitsHeard: make(chan struct{}, 1),
+		senders:      map[ident.Boot]*sender{},
+		peers:        map[ident.Volume]*peer{},
+		logs:         map[*Log]struct{}{},
+		written:      map[ident.Shard]ident.Epoch{},
+		waiting:      map[config.SegmentID]string{},
+		void:         map[config.SegmentID]ident.Epoch{},
+		spoilt:       map[config.SegmentID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.admission.clock = o.Clock
@@ -131,6 +133,7 @@ func New(o Options) (*Service, error) {
 	extractMethod.Handle(o.Server, s.handleFetch)
 	o.Peers.OnSilence(s.noteSilence)
 	s.spawn(s.runHeartbeats)
+	s.spawn(s.runCommitNotes)
 	s.spawn(s.runMender)
 	s.spawn(s.runScrubber)
 	return s, nil

@@ -391,8 +391,7 @@ func (r *run) salvageFromBucket(j *judgement) error {
 
 // salvageAmongSurvivors returns the files that were written meanwhile, on the shards that need no salvage.
 func (r *run) salvageAmongSurvivors(j *judgement, victims []ident.NodeName) ([]*file, error) {
-	restarted := oneIn(r.random, 5)
-	if restarted {
+	if oneIn(r.random, 5) {
 		r.note("restarting the others")
 		r.Kill(simcluster.AllNodes)
 		for _, name := range r.Names(simcluster.AllNodes) {
@@ -420,11 +419,6 @@ func (r *run) salvageAmongSurvivors(j *judgement, victims []ident.NodeName) ([]*
 	c, err := admin.Config(r.ctx, r.Bucket)
 	if err != nil {
 		return nil, err
-	}
-	if restarted {
-		if err := j.allowForSecondLoss(c); err != nil {
-			return nil, err
-		}
 	}
 	status, err := r.Admin().Status(r.ctx)
 	if err != nil {
