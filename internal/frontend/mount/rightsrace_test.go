@@ -124,7 +124,6 @@ func (race *rightsRace) walk(number int, m *mounted, held []int, user int) {
 
 // raceRights returns the first wrong answer. It goes on until it has seen one, or has had enough.
 func raceRights(t *testing.T, enough func(*rightsRace) bool, omitted ...*rule.Rule) (wrong string) {
-	needKeptNames(t)
 	t.Parallel()
 	own, start := withACLs(t, true)
 	a, b := start(), start(omitted...)
@@ -170,6 +169,7 @@ func TestEachAnswerObeysTheLastChangeOfRightsAndNames(t *testing.T) {
 
 // The rules that matter only at moments which a race seldom meets have tests that stage those.
 func TestWithoutEachRuleAnAnswerIsWrongInTheRaceOfRights(t *testing.T) {
+	needKeptNames(t)
 	t.Parallel()
 	for _, r := range []*rule.Rule{mount.RuleDropAttr, mount.RuleGate, mount.RuleEndLastingName} {
 		t.Run(r.Name(), func(t *testing.T) { // A mount that follows a move drops the old name anyway.
