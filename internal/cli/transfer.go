@@ -49,7 +49,7 @@ If the tree does not allow ACLs, modes are narrowed so that nobody gains a right
 	cmd.Flags().BoolVar(&c.job.TrustModes, "trust-modes", false, "accept a source that does not show POSIX ACLs, such as NFS 4, and go by its modes alone")
 	// This lets a repeat follow the removal of whole folders. It is off, since a missing mount looks just the same.
 	// Turn it on once the folders that a run has reported are known to be gone. See journal/bugs/I35-a-missing-mount-empties-its-copy.md.
-	cmd.Flags().BoolVar(&c.job.ReplaceNewer, "replace-newer", false, "also replace files by older ones where the copy may have been made from another folder")
+	cmd.Flags().BoolVar(&c.job.ReplaceNewer, "replace-newer", false, "also replace files by older or more open ones where the copy may have been made from another folder")
 	cmd.Flags().BoolVar(&c.job.DeleteFolders, "delete-folders", false, "with --delete: also remove what a missing mount would explain, such as whole folders and most of a folder's files")
 	cmd.Flags().StringArrayVar(&c.job.FormerMounts, "former-mount", nil, "accept that no mount is missing at this local `subfolder` of FOLDER, given from there; may be repeated")
 	return cmd

@@ -259,3 +259,19 @@ func TestACoveredFolderBringsNoOldLinkBack(t *testing.T) {
 		}
 	})
 }
+
+func TestACoveredFolderOpensNothingAgain(t *testing.T) {
+	withStudio(t, withACLs, func(s studio) {
+		s.sh("mkdir -p show/bids; touch show/bids/a show/notes")
+		s.in(plain)
+		s.sh("mv show ../covered; cp -a ../covered show; chmod go= show/bids show/notes")
+		s.inUnconfirmed(plain, "old", "/show")
+		s.sh("rm -r show; mv ../covered show")
+		s.wantFailures(s.inUnconfirmed(plain, "old", "/show"), nil, []string{"show/bids", "show/notes"})
+		for _, name := range []string{"show/bids", "show/notes"} {
+			if mode, _ := s.stat(name); mode.Perm()&0o077 != 0 {
+				s.Errorf("%s has the mode %v", name, mode)
+			}
+		}
+	})
+}

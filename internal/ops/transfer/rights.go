@@ -103,6 +103,9 @@ func (j *Job) enter(ctx context.Context, f *folder) error {
 	if f.crew = cmp.Or(crewOf(f.to), f.crew); j.user.InGroup(f.from.GID) {
 		f.crew = cmp.Or(crewOf(f.from), f.crew)
 	}
+	if err := j.checkNotReopened(f); err != nil {
+		return err
+	}
 	want := j.wanted(f, f.from, f.to)
 	if err := j.closeFolder(ctx, f, want); err != nil {
 		return err

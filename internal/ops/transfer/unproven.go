@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,9 +24,9 @@ import (
 var RuleDisownOrigin = rule.Declare("a copy gives up its origin before another folder adds or changes a file in it")
 
 // RuleKeepNewer keeps such a folder from bringing old versions back.
-var RuleKeepNewer = rule.Declare("only a copy's origin replaces its entries by older ones, or by those of another type")
+var RuleKeepNewer = rule.Declare("only a copy's origin replaces its entries by older or more open ones, or by those of another type")
 
-var errCopyIsNewer = errors.New("its copy is newer or of another type, and may have come from another folder, as if a mount were missing, " +
+var errCopyIsNewer = errors.New("its copy is newer, more private or of another type, and may have come from another folder, as if a mount were missing, " +
 	"so that stays. If none is missing, add --replace-newer")
 
 const howToDeleteFolders = "as if a mount were missing, so nothing of that is deleted. If none is missing, add --delete-folders"
@@ -88,14 +89,31 @@ func isFile(e *entry) bool { return !e.from.IsDir() }
 
 func addsFile(e *entry) bool { return isFile(e) && (e.old == nil || e.old.IsDir()) }
 
+// maySetBack reports whether a folder may undo what its copy has. A copy that no import has seen is merely out of date.
+func (j *Job) maySetBack(f *folder) bool {
+	return j.ReplaceNewer || j.Delete && j.DeleteFolders || f.to.folderMark() == 0 || j.isOrigin(f) || !RuleKeepNewer.Kept()
+}
+
+// reopens reports whether a node's rights would let somebody at its copy who is now kept out.
+func (j *Job) reopens(f *folder, from, old *node) bool {
+	return old.Type() != syscall.S_IFLNK && !old.isUnfilled() && j.wanted(f, from, old).GrantsBeyond(&old.Attr) != 0
+}
+
+// checkNotReopened comes before any change of a folder's copy.
+func (j *Job) checkNotReopened(f *folder) error {
+	if _, imports := j.bare.target.(*cluster); imports && !f.made && !j.maySetBack(f) && j.reopens(f, f.from, f.to) {
+		return errCopyIsNewer
+	}
+	return nil
+}
+
 // spareNewer reports the entries of a copy that another folder than its origin would set back, and returns the other entries.
-// A copy that no import has seen is merely out of date.
 func (j *Job) spareNewer(ctx context.Context, f *folder, present []*entry) (_ []*entry, spared bool) {
-	if j.ReplaceNewer || j.Delete && j.DeleteFolders || f.to.folderMark() == 0 || j.isOrigin(f) || !RuleKeepNewer.Kept() {
+	if j.maySetBack(f) {
 		return present, false
 	}
 	rest := slices.DeleteFunc(present, func(e *entry) bool {
-		setsBack := e.old != nil && (e.old.Type() != e.from.Type() || !e.old.IsDir() && e.old.Mtime > e.from.Mtime)
+		setsBack := e.old != nil && (e.old.Type() != e.from.Type() || !e.old.IsDir() && (e.old.Mtime > e.from.Mtime || j.reopens(f, e.from, e.old)))
 		if setsBack {
 			j.fail(ctx, e.old, errCopyIsNewer)
 		}
