@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient/watch"
 	"github.com/shoal-fs/shoal/internal/ops/inventory"
@@ -66,6 +68,7 @@ func (c *watchOptions) execute(cmd *cobra.Command, args []string) error {
 		} else if entry.Type == syscall.S_IFLNK {
 			return fmt.Errorf("%q is a symbolic link: give the path that it leads to", found[0])
 		}
+		go endWithReader(ctx)
 		c.Path, c.User = found[0], as.user
 		spelling := newSpelling(args[0], c.Path)
 		for event, err := range watch.Events(ctx, as.client, c.Options) {
@@ -102,4 +105,14 @@ func (c *watchOptions) print(out io.Writer, event watch.Event) error {
 	}
 	_, err := fmt.Fprintln(out, line)
 	return err
+}
+
+// endWithReader raises the SIGPIPE that the next event would, since a quiet folder may never have one.
+func endWithReader(ctx context.Context) {
+	for output := []unix.PollFd{{Fd: int32(syscall.Stdout)}}; ctx.Err() == nil; {
+		if ready, err := unix.Poll(output, -1); err == nil && ready > 0 {
+			_ = unix.Kill(os.Getpid(), syscall.SIGPIPE) // A process may signal itself.
+			return
+		}
+	}
 }
