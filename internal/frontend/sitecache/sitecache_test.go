@@ -27,6 +27,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/route"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -385,6 +386,17 @@ func TestAMountTakesNoBytesFromAVendorsCache(t *testing.T) {
 		server := o.serveAs(vendor, "cache", o.TempDir())
 		if o.read(o.workstation("desk", "cache"), texture); server.Stats() != (sitecache.Stats{}) {
 			o.Errorf("the cache was asked: %+v", server.Stats())
+		}
+	})
+}
+
+func TestAMountTakesNoBytesFromAnArtistsCredential(t *testing.T) {
+	knownbug.Open(t, "W117", "the artist has served")
+	inOffice(t, func(o office) {
+		texture := o.write(ident.Root, "texture", 10_000)
+		server := o.serveAs(must(o.cluster.Issue(creds.Identity{Name: "artist", Role: creds.ReadOnly})), "cache", o.TempDir())
+		if o.read(o.workstation("desk", "cache"), texture); server.Stats().ServedBytes > 0 {
+			o.Errorf("the artist has served %d bytes", server.Stats().ServedBytes)
 		}
 	})
 }
