@@ -13,7 +13,7 @@
 
 | Version | Why it went |
 | --- | --- |
-| One request goes on, chain after chain (3a0ed9b1) | The kernel holds the target's lock until the reply. A `mv` of the target queued for it with its folders' locks, and stopped `ls` and every rename between folders for the whole copy. The mount hears of no such waiter. After another worker's `chmod`, each `stat` waited too. |
+| One request goes on, chain after chain (3a0ed9b1) | The kernel holds the target's lock until the reply. A `mv` of the target queued for it with its folders' locks, and stopped `ls` and every rename between folders for the whole copy. The mount hears of no such waiter. After another worker's `chmod`, each `stat` waited too. Many such copies passed `--max-memory`, and a remount to 0.6.0 made pieces twice. |
 | That request gives way to the kernel after a `chmod` (68b5bcc2) | The kernel begins again, so pieces landed twice, over another worker's writes. |
 
 To go by a length beyond the file's end would have spared every program that loops, but one that asks for "all" once is just the kind that was cut off.

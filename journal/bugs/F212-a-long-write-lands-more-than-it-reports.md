@@ -13,4 +13,4 @@ The mark by which a finalized mount shut out 0.5.0 is gone too, and 0.6.0 can ta
 
 **Cost.** [F204](F204-an-empty-files-block-size.md) has it.
 
-**Tests.** `mount.TestNoPieceOfALongWriteLandsBeforeItsRequest`, `TestASplitWriteLandsNothingPastTheLimitOfA32BitProgram` and `TestNoPieceOfALongWriteIsMadeAgainAcrossAnUpgradeAndBack`. The last meets a chain only by luck.
+**Tests.** `mount.TestNoPieceOfALongWriteLandsBeforeItsRequest`, `TestASplitWriteLandsNothingPastTheLimitOfA32BitProgram` and `TestNoPieceIsMadeAgainAcrossAnUpgradeAndBack`. The last passed once on a busy machine with the taking in of a chain left out, so it does not prove that part.

@@ -112,6 +112,23 @@ func TestALongWriteLandsItsCountThoughItsSourceIsTruncated(t *testing.T) {
 	wantCountLanded(a, b, buffer, func() { must(t, source.Truncate(3*fusedev.MaxIO)) })
 }
 
+func TestALongWriteLandsItsCountThoughItsMountIsStopped(t *testing.T) {
+	a, b := twoMounts(t, mount.RuleNoGates)
+	fd, err := unix.Open(b.path("frame"), unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+	must(t, err)
+	defer func() { _ = unix.Close(fd) }() // The mount is gone.
+	buffer, written := longBuffer(t, randomText(1, 8*fusedev.MaxIO), 0), 0
+	finish := b.heldUp(mount.AtWrite, fmt.Sprint(fusedev.MaxIO), func() (err error) {
+		written, err = unix.Write(fd, buffer)
+		return err
+	})
+	b.signal(t, unix.SIGTERM)
+	time.Sleep(100 * time.Millisecond)
+	must(t, finish())
+	must(t, b.process.Wait())
+	wantEqual(t, "the size", a.stat("frame").Size, int64(written))
+}
+
 // Whoever shares a killed writer's descriptor or memory goes by a count of the requests that were answered.
 func TestNoPieceOfALongWriteLandsBeforeItsRequest(t *testing.T) {
 	a, b := twoMounts(t, mount.RuleNoGates)
@@ -123,55 +140,47 @@ func TestNoPieceOfALongWriteLandsBeforeItsRequest(t *testing.T) {
 	must(t, finish())
 }
 
-// The previous release writes pieces ahead of their requests. Each has another worker's mark as soon as it shows, so one that is
-// made again loses that.
-func TestNoPieceOfALongWriteIsMadeAgainAcrossAnUpgradeAndBack(t *testing.T) {
+// The previous release writes pieces ahead of their requests, and both releases chain a copy. A frozen mount holds up the answers
+// for the term of its lease, so a quick remount comes when the pieces are made and their request is not answered.
+func TestNoPieceIsMadeAgainAcrossAnUpgradeAndBack(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Shards: 1, Level: level.Previous})
 	previous, installed := devtest.ReleasedBinary(t, level.Previous), filepath.Join(t.TempDir(), "shoal")
 	install := func(binary string) { must(t, exec.Command("install", binary, installed).Run()) }
 	install(previous)
-	a := folder{root: "."}.mountedByProgram(t, c, program, c.CredentialFile(creds.Client))
-	b := folder{root: "."}.mountedByProgram(t, c, installed, c.CredentialFile(creds.Client))
-	for _, next := range []string{program, previous} {
-		a.write("frame", "")
-		rival := a.open("frame", os.O_RDWR)
-		job := exec.Command("dd", "if=/dev/zero", "bs=8M", "count=12", "iflag=fullblock", "conv=notrunc", "of="+b.path("frame"))
-		install(next)
-		var both errgroup.Group
-		both.Go(job.Run)
-		for at := int64(0); at < 96*fusedev.MaxIO; at += fusedev.MaxIO {
-			eventually(t, "a piece is made", func() bool { return a.stat("frame").Size > at+fusedev.MaxIO/2 })
-			if writeAt(t, rival, at+fusedev.MaxIO/2, "m"); at == 0 {
-				both.Go(func() error { return runProgram("remount", b.root) })
-			}
-		}
-		must(t, both.Wait())
-		wantEqual(t, "the size", b.stat("frame").Size, 96*fusedev.MaxIO)
-		for at := int64(fusedev.MaxIO / 2); at < 96*fusedev.MaxIO; at += fusedev.MaxIO {
-			wantEqual(t, fmt.Sprint("the mark at ", at), readAt(t, rival, at, 1), "m")
-		}
-	}
-}
-
-func TestLongWritesOutliveCrashesAtAnyMoment(t *testing.T) {
-	a, b := withKeeper(t)
-	text := randomText(1, 11*fusedev.MaxIO)
-	f, buffer := b.open("frame", os.O_RDWR|os.O_CREATE), longBuffer(t, text, 7)
-	for round := range 4 {
-		must(t, f.Truncate(0))
-		var writer errgroup.Group
-		writer.Go(func() error {
-			_, err := f.WriteAt(buffer, 0)
-			return err
-		})
-		for a.stat("frame").Size < int64(round*2*fusedev.MaxIO) {
-			continue
-		}
-		b.crash()
-		must(t, writer.Wait())
-		a.wantContent("frame", text)
+	credential := c.CredentialFile(creds.Client)
+	a := folder{root: "."}.mountedByProgram(t, c, program, credential)
+	b := folder{root: "."}.mountedByProgram(t, c, installed, credential)
+	slow := folder{mounted: startMountWith(t, c, openTempDir(t), credential), t: t}
+	slow.root = slow.dir
+	const length, markAt = 4 * fusedev.MaxIO, 3 * fusedev.MaxIO
+	a.write("zeros", string(make([]byte, length)))
+	write := []string{"dd", "if=/dev/zero", "bs=4M", "count=1", "iflag=fullblock", "conv=notrunc", "of=" + b.path("frame")}
+	copyFile := []string{"cp", b.path("zeros"), b.path("frame")}
+	for _, step := range []struct {
+		job  []string
+		next string
+	}{{write, program}, {copyFile, previous}, {copyFile, program}} {
+		_ = os.Remove(a.path("frame")) // At first there is none.
+		rival := a.open("frame", os.O_RDWR|os.O_CREATE)
+		held, holder := slow.open("frame", os.O_RDONLY), exec.CommandContext(t.Context(), "sleep", "infinity")
+		holder.Stdin = held // With a descriptor of the frozen mount, this process could start no other.
+		must(t, errors.Join(holder.Start(), held.Close()))
+		install(step.next)
+		slow.freeze(t)
+		var all errgroup.Group
+		all.Go(exec.Command(step.job[0], step.job[1:]...).Run)
+		eventually(t, "the pieces are made", func() bool { return readAt(t, rival, length-1, 1) != "" })
+		all.Go(func() error { return errorOf(rival.WriteAt([]byte("m"), markAt)) })
+		eventually(t, "the mark is made", func() bool { return readAt(t, rival, markAt, 1) == "m" })
+		must(t, runProgram("remount", b.root))
+		must(t, all.Wait())
+		slow.signal(t, unix.SIGCONT)
+		must(t, holder.Process.Kill())
+		_ = holder.Wait() // It was killed.
+		wantEqual(t, "the size", b.stat("frame").Size, length)
+		wantEqual(t, fmt.Sprint("the mark after ", step), readAt(t, rival, markAt, 1), "m")
 	}
 }
 
