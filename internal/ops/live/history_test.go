@@ -13,9 +13,12 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 )
 
+// firstMinute is recent, since the page shows no old sample.
+var firstMinute = time.Now().Truncate(time.Minute)
+
 // sampleOf has a node for each letter: active, joining, leaving or down. With none, no node has answered.
 func sampleOf(minute int, nodes string) *Sample {
-	s := &Sample{Time: time.Unix(int64(60*minute), 0), Status: &admin.Status{Balanced: true}}
+	s := &Sample{Time: firstMinute.Add(time.Duration(minute) * time.Minute), Status: &admin.Status{Balanced: true}}
 	for i, letter := range nodes {
 		state := map[rune]string{'a': "active", 'j': "joining", 'l': "draining", 'd': "down"}[letter]
 		s.Status.Nodes = append(s.Status.Nodes, admin.NodeStatus{Name: ident.NodeName(fmt.Sprint("n", i)), State: state, Leaving: letter == 'l', Shards: 5})
@@ -62,7 +65,7 @@ func TestThePlotsKeepAnHourWithEachSlowCallWhereItEnded(t *testing.T) {
 }
 
 func TestADrainsProgressCountsTheNodesThatHaveLeft(t *testing.T) {
-	page := NewPage(nil, Formats{Size: func(int64) string { return "" }, Text: strings.Clone})
+	page := NewPage(&Sampler{Window: time.Hour}, Formats{Size: func(int64) string { return "" }, Text: strings.Clone})
 	for minute, nodes := range []string{"aaallll", "aaal"} {
 		page.show(sampleOf(minute, nodes), nil, true)
 	}
@@ -73,7 +76,7 @@ func TestADrainsProgressCountsTheNodesThatHaveLeft(t *testing.T) {
 }
 
 func TestThePageDoesNotSayHealthyAboveAProblem(t *testing.T) {
-	page := NewPage(nil, Formats{Size: func(int64) string { return "" }, Text: strings.Clone})
+	page := NewPage(&Sampler{Window: time.Hour}, Formats{Size: func(int64) string { return "" }, Text: strings.Clone})
 	for _, problems := range [][]string{nil, {"the bucket does not answer"}} {
 		sample, reply := sampleOf(0, "aaa"), httptest.NewRecorder()
 		sample.Status.Healthy, sample.Status.Serving, sample.Status.Problems = true, true, problems
