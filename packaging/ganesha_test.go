@@ -163,3 +163,20 @@ func TestGaneshaEmptiesNoFileThatHasGotAnACL(t *testing.T) {
 		t.Errorf("a user who may only read it got %v", err)
 	}
 }
+
+func TestAScriptThatIsSavedBesideAnNFSReaderRunsOnTheFarm(t *testing.T) {
+	knownbug.OnRequest(t, "E214")
+	cluster, worker, artist := withGanesha(t, false)
+	administer(t, cluster, "touch render.sh; chmod 777 render.sh")
+	_, err := artist.open("render.sh")
+	must(t, errors.Join(err, artist.save("render.sh", "#!/bin/sh\n")))
+	time.Sleep(5 * time.Second)
+	must(t, exec.CommandContext(t.Context(), worker.path("render.sh")).Run())
+}
+
+func TestGaneshaListsAFolderWhileALinkComesAndGoes(t *testing.T) {
+	knownbug.OnRequest(t, "E212")
+	_, worker, artist := withGanesha(t, false)
+	link := worker.path("latest")
+	beside(t, 200, func(int) error { return errors.Join(os.Symlink("frame", link), os.Remove(link)) }, func() error { return artist.list("") })
+}

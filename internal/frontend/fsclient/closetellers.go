@@ -62,7 +62,7 @@ func (c *Client) runTeller(shard ident.Shard, teller *closeTeller) {
 		if len(closed) == 0 {
 			return
 		}
-		if c.tellOfCloses(c.life, shard, closed); !more {
+		if c.untilAdmitted(func() error { return c.tellOfCloses(c.life, shard, closed) }); !more {
 			select {
 			case <-time.After(gatherClosesFor):
 			case <-teller.hurried:
@@ -95,20 +95,19 @@ func (t *closings) takeUntold(shard ident.Shard) (batch fsop.FileVersions, more 
 }
 
 // tellOfCloses leaves drafts, so that the owner is told again if a salvage loses what it has heard.
-func (c *Client) tellOfCloses(ctx context.Context, shard ident.Shard, closed fsop.FileVersions) {
+func (c *Client) tellOfCloses(ctx context.Context, shard ident.Shard, closed fsop.FileVersions) error {
 	req := &fsop.DraftsRequest{Shard: shard, Doubted: closed, Client: c.id, Finished: c.drafts.finishedAmong(closed)}
-	c.untilAdmitted(func() error {
-		reply, err := call(ctx, c, fsop.CheckDrafts, shard, req)
-		if err == nil {
-			for _, file := range closed {
-				c.drafts.wrote(file) // The draft may have been forgotten meanwhile.
-			}
-			c.drafts.finish(req.Finished)
-			c.drafts.told(req, reply)
-			c.tellAgain(reply.Later)
-		}
+	reply, err := call(ctx, c, fsop.CheckDrafts, shard, req)
+	if err != nil {
 		return err
-	})
+	}
+	for _, file := range closed {
+		c.drafts.wrote(file) // The draft may have been forgotten meanwhile.
+	}
+	c.drafts.finish(req.Finished)
+	c.drafts.told(req, reply)
+	c.tellAgain(reply.Later)
+	return nil
 }
 
 // tellAgain takes this client's changes that were later than it knew when it closed their files, as one whose answer was lost is.

@@ -57,7 +57,7 @@ func (f *File) CloseBeforeExit(ctx context.Context) {
 	switch last, shard := c.wrote(f.ino), f.ino.Shard(); {
 	case len(last) == 0 || c.closings.isWriting(f.ino):
 	case c.drafts.awaited(f.ino) && ctx.Err() == nil:
-		c.tellOfCloses(ctx, shard, last) // The teller may have others' closes to wait for.
+		_ = c.tellOfCloses(ctx, shard, last) // The teller may have others' closes to wait for, and makes up for a failure.
 	default:
 		fsop.CheckDrafts.Post(c.wire, c.router.Addr(shard), &fsop.DraftsRequest{Shard: shard, Doubted: last, Client: c.id, Spare: true}, time.Second)
 	}

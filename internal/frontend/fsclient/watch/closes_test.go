@@ -314,3 +314,32 @@ func TestACloseIsToldAfterAWriteInDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEvictedClientsCloseOfAWatchedFileReturns(t *testing.T) {
+	withFarm(t, simcluster.Options{}, func(f *farm) {
+		f.watch(f.watcher, "/show", client.WatchOptions{}).expect("ready /show")
+		inner := must(f.Client(f.ctx, "job", "a"))
+		frame := must(f.wrap(inner).Create("/show/frame"))
+		must(frame.Write([]byte("half")))
+		check(f.Admin().Evict(f.ctx, fmt.Sprintf("%s:1:%.6s", must(os.Hostname()), inner.ID())))
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		if _ = frame.Close(); time.Since(began) > 10*time.Second {
+			t.Errorf("the close took %v", time.Since(began))
+		}
+	})
+}
+
+// The writer has not learnt that anybody watches, so its Close does not wait.
+func TestACloseIsToldToAWatcherThatCameAfterTheLastWrite(t *testing.T) {
+	knownbug.Open(t, "F52", "a finished file has only")
+	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
+		f.Kill(simcluster.AllNodes)
+		time.AfterFunc(3*time.Second, func() { f.Start(simcluster.AllNodes) })
+		check(frame.Close())
+		check(f.worker.Close())
+		if got := events.within(time.Minute); !slices.Contains(got, "close /show/frame") {
+			t.Errorf("a finished file has only %q", got)
+		}
+	})
+}

@@ -165,7 +165,10 @@ func (dir *entry) isNews(name string, now fsop.Entry) bool {
 	if old == nil {
 		return now.Ino != 0
 	}
-	old.left = old.left || old.Entry != now
+	old.left = old.left || old.Entry != now || slices.ContainsFunc(dir.held, func(r *reading) bool {
+		held, has := r.names[name]
+		return has && held != old.Entry // It may have been read before the entry was made.
+	})
 	return old.left
 }
 
