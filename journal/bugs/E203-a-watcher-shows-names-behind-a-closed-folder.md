@@ -12,3 +12,5 @@ Likewise a file that was made just after its folder's rename was reported under 
 **Cost.** An event takes one or two more round trips, and up to 50 ms more on a busy watcher. It also waits for the shards of the folders above, so their failover delays it by 3 s. Until the nodes run 0.7.0, a change that was acknowledged in the last milliseconds can still be missed.
 
 **Tests.** `watch.TestAUserHearsOfNoNameThatWasMadeBehindAClosedFolder` and `TestNoEventHasAPathThatItsFileNeverHad`. `TestAWatcherTellsWrongThingsUnlessItConfirmsTheWay` shows that both fail without the rule.
+
+**A fault of the fix.** A tester, a model, pointed a name at one file, another and the first again within 0.1 s, and the watcher stayed on the second. The last note matched the model, and was dropped while the second was still held. `TestANameThatComesBackIsNewsWhileAnotherFileIsHeldForIt` covers that.
