@@ -13,8 +13,8 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/trees"
 )
 
-// A client that dies without a goodbye is awaited for a day. So once a command has one, a hangup or the end of its output's
-// reader only cancels it. It then exits as the shell would have reported that signal.
+// A client that dies without a goodbye is awaited for a day. So once a command has one, a hangup only cancels it, and so does
+// the end of its reader if it does nothing but print. It then exits as the shell would have reported that signal.
 
 type goodbyeKey struct{}
 
@@ -33,10 +33,15 @@ func dialClient(ctx context.Context, opts fsclient.Options) (*fsclient.Client, e
 }
 
 func oweGoodbye(ctx context.Context) {
+	if signals, watched := ctx.Value(goodbyeKey{}).(chan os.Signal); watched && !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+}
+
+// endWithReader is only for a command that is of no use without its output. A broken connection would end any other whose terminal has gone.
+func endWithReader(ctx context.Context) {
 	if signals, watched := ctx.Value(goodbyeKey{}).(chan os.Signal); watched {
-		if signal.Notify(signals, syscall.SIGPIPE); !signal.Ignored(syscall.SIGHUP) {
-			signal.Notify(signals, syscall.SIGHUP)
-		}
+		signal.Notify(signals, syscall.SIGPIPE)
 	}
 }
 
@@ -68,9 +73,9 @@ func sayingGoodbye(ctx context.Context, run func(context.Context) error) (syscal
 }
 
 func outputIsGone() bool {
-	outputs := []unix.PollFd{{Fd: int32(syscall.Stdout)}, {Fd: int32(syscall.Stderr)}}
+	outputs := []unix.PollFd{{Fd: int32(syscall.Stdout)}}
 	for _, err := unix.Poll(outputs, 0); errors.Is(err, unix.EINTR); _, err = unix.Poll(outputs, 0) {
 		continue
 	}
-	return (outputs[0].Revents|outputs[1].Revents)&(unix.POLLERR|unix.POLLHUP) != 0
+	return outputs[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 }
