@@ -24,3 +24,8 @@ After the fix the first case peaked at 349 MiB, against 301 before the crash, an
 **Tests.** Those in `lease/departed_test.go`, `TestAShardMarksNoDeadClientThatHasNotUsedIt`, `TestAWriteOutlastsALongCutAndATakeoverAmongDeadClients` and `TestACommandSaysGoodbyeAtAHangupOrWithoutAReader`.
 The first version also noted the runners of jobs as users of a shard, which `TestANodeThatJoinsDuringAJobAwaitsNoRunner` caught.
 A tester, a model, found that a hangup then called a clone off, as Ctrl-C does. It now leaves the job running, which `TestACommandThatLosesItsTerminalLeavesItsJobRunning` shows.
+
+The same tester found two more faults of this fix.
+
+- **Open files were purged** when the eight workers that stood for a ninth came back together, in 4 runs of 5. They were chosen from a census of up to 2 s before, and were no longer silent when they were checked. A holder now counts only if that same check finds it silent. `TestAHolderIsUntoldJustAsThoseThatStoodForItStopBeingSilent` shows it.
+- **A node's crash ended an import whose terminal had gone,** since a broken connection raises SIGPIPE too. Only the commands that do nothing but print now ask for that signal. That has no test of its own.

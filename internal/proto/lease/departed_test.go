@@ -162,3 +162,17 @@ func TestTheLeasesOfAHolderThatHasLeftAreDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestAHolderIsUntoldJustAsThoseThatStoodForItStopBeingSilent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const last = mostNamed + 1
+		o := w.open(w.withDead("n3", last), nil)
+		for range 4 * 3 * silentAfter / time.Second {
+			o.node.poll(mostNamed)
+			if untold := o.Untold(10, 20); untold[last] == 0 && len(untold) < mostNamed {
+				w.Fatalf("the untold holders are %v", untold)
+			}
+			time.Sleep(time.Second / 4)
+		}
+	})
+}

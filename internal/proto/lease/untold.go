@@ -43,8 +43,8 @@ func (o *takeover) untoldFor(h *counted, last ident.Pos, now clock.Instant) unto
 }
 
 // nameUntold adds the few silent holders of the takeover that were heard last. Whatever file any other may have open, those may too.
-// It needs t.mu.
-func (t *Table) nameUntold(inherited, last ident.Pos) {
+// The census may be out of date, so only those count that stillSilent confirms. It needs t.mu.
+func (t *Table) nameUntold(inherited, last ident.Pos, stillSilent func(ident.Client) bool) {
 	over := &t.takeover
 	if over.allTold {
 		return
@@ -58,7 +58,9 @@ func (t *Table) nameUntold(inherited, last ident.Pos) {
 			if _, has := t.untold[h.holder]; !has {
 				t.untold[h.holder] = over.untoldFor(h, last, all.at)
 			}
-			room--
+			if stillSilent(h.holder) {
+				room--
+			}
 		}
 	}
 }
@@ -87,14 +89,14 @@ func (t *Table) Untold(inherited, last ident.Pos) map[ident.Client]ident.Pos {
 	now, holders := t.grantor.clock.Now(), map[ident.Client]ident.Pos{}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.nameUntold(inherited, last)
-	for holder, u := range t.untold {
-		s := t.grantor.knownSession(holder)
+	check := func(holder ident.Client) (returned bool) {
+		s, u := t.grantor.knownSession(holder), t.untold[holder]
 		if s == nil {
 			delete(t.untold, holder)
-			continue
+			return false
 		}
 		s.mu.Lock()
+		defer s.mu.Unlock()
 		switch {
 		case !s.awaited(now, fsop.KeepSilentFor), s.toldThrough() >= u.since:
 			delete(t.untold, holder)
@@ -106,8 +108,13 @@ func (t *Table) Untold(inherited, last ident.Pos) map[ident.Client]ident.Pos {
 				u.by, u.noted = last, now
 			}
 			t.untold[holder], holders[holder] = u, u.by
+			return true
 		}
-		s.mu.Unlock()
+		return false
+	}
+	t.nameUntold(inherited, last, check)
+	for holder := range t.untold {
+		check(holder)
 	}
 	return holders
 }
