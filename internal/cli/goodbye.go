@@ -38,8 +38,8 @@ func oweGoodbye(ctx context.Context) {
 	}
 }
 
-// endWithReader is only for a command that is of no use without its output. A broken connection would end any other whose terminal has gone.
-func endWithReader(ctx context.Context) {
+// sayGoodbyeAtBrokenPipe is only for a command that is of no use without its output. A broken connection would end any other whose terminal has gone.
+func sayGoodbyeAtBrokenPipe(ctx context.Context) {
 	if signals, watched := ctx.Value(goodbyeKey{}).(chan os.Signal); watched {
 		signal.Notify(signals, syscall.SIGPIPE)
 	}

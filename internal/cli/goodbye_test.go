@@ -23,7 +23,7 @@ func printUntilSignalled(goodbye string) {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // The tests may be running under nohup.
 	endedBy, _ := sayingGoodbye(context.Background(), func(ctx context.Context) error {
 		oweGoodbye(ctx)
-		endWithReader(ctx)
+		sayGoodbyeAtBrokenPipe(ctx)
 		_ = syscall.Kill(os.Getpid(), syscall.SIGPIPE) // as a broken connection does
 		for clock.Sleep(ctx, 10*time.Millisecond) == nil {
 			fmt.Println("a line")

@@ -48,7 +48,7 @@ func (c *walkCommand) run(cmd *cobra.Command, typed string) (err error) {
 		seen := c.walk.Seen.Load()
 		return fmt.Sprintf("%s files and folders seen (%s/s)", humanize.Comma(seen), humanize.Comma(int64(float64(seen)/time.Since(began).Seconds())))
 	}
-	endWithReader(cmd.Context())
+	sayGoodbyeAtBrokenPipe(cmd.Context())
 	return c.target.inBackground(cmd, "", progress, func(ctx context.Context, as backgroundClient) error {
 		at, err := c.locate(ctx, as, typed)
 		if err == nil {

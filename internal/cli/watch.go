@@ -55,7 +55,7 @@ and path_bytes as for find.`,
 }
 
 func (c *watchOptions) execute(cmd *cobra.Command, args []string) error {
-	endWithReader(cmd.Context())
+	sayGoodbyeAtBrokenPipe(cmd.Context())
 	err := c.target.asClient(cmd.Context(), cmd, "", func(ctx context.Context, as backgroundClient) error {
 		job := trees.NewJob(as.client, as.user)
 		found, err := locateWith(ctx, job, as.credential, args[0])
