@@ -107,3 +107,26 @@ func TestARepeatedSalvageNamesTheSnapshotsThatItGivesUp(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatedSalvagePutsNoSnapshotIntoAnOldSchedule(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 94, Shards: 1}, func(w *world) {
+		w.must(w.Admin().ScheduleSnapshots(w.ctx, time.Minute, 5, nil))
+		w.must(w.Stop(w.ctx))
+		w.startAll() // The history now has that schedule.
+		time.Sleep(150 * time.Second)
+		w.must(w.Admin().ScheduleSnapshots(w.ctx, time.Minute, 0, nil))
+		w.must(w.Stop(w.ctx))
+		cluster := w.config().Cluster
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(cluster), watermark.SpareKey(cluster)}))
+
+		interrupt := func(*salvage.Plan) error { return context.Canceled }
+		if err := w.plan(salvage.Options{Report: interrupt}).Apply(w.ctx); !errors.Is(err, context.Canceled) {
+			w.Fatalf("the first salvage ends with %v", err)
+		}
+		w.must(w.plan(salvage.Options{Random: ident.SeededRandom(2)}).Apply(w.ctx))
+		if kept := w.config().Snapshots.Kept; len(kept) < 2 || len(kept[len(kept)-1].KeptFor) > 0 {
+			w.Errorf("the snapshots are %+v", kept)
+		}
+	})
+}

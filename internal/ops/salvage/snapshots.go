@@ -78,12 +78,22 @@ func (p *Plan) SnapshotsGivenUp() (names []string) {
 	return names
 }
 
+// hasMadeUpConfiguration reports whether this salvage, or one that was interrupted, has replaced a lost configuration.
+func (p *Plan) hasMadeUpConfiguration() bool {
+	return !slices.ContainsFunc(p.config.Shards, func(s config.Shard) bool { return !isForgotten(s) })
+}
+
+// knowsSchedule is false after an interrupted salvage, whose configuration does not say whether its schedule is an old one.
+func (p *Plan) knowsSchedule() bool {
+	return !p.SettingsLost && (p.NewConfiguration || !p.hasMadeUpConfiguration())
+}
+
 // relisted describes a snapshot that the configuration lacks, from its mark and from the copies of the list.
 func (p *Plan) relisted(m *namespace.Mark, all *config.Snapshots) config.Snapshot {
 	found := config.Snapshot{Number: m.Number, Name: m.Name, At: int64(m.At), Unrepaired: true} // A mark does not say that it is not.
 	if known := cmp.Or(p.config.Snapshots.Numbered(m.Number), p.ledger.Snapshots.Numbered(m.Number)); known != nil {
 		found = *known
-	} else if strings.HasPrefix(m.Name, config.ScheduledPrefix) && !p.SettingsLost {
+	} else if strings.HasPrefix(m.Name, config.ScheduledPrefix) && p.knowsSchedule() {
 		for i, series := range all.Schedule {
 			if series.IsDue(time.Unix(0, found.At)) {
 				found.KeptFor, all.Schedule[i].Last = append(found.KeptFor, series.Every), found.At
@@ -99,7 +109,7 @@ func (p *Plan) relisted(m *namespace.Mark, all *config.Snapshots) config.Snapsho
 // relistSnapshots notes which snapshots a salvaged shard lacks. It first lists those again that a lost configuration had.
 func (p *Plan) relistSnapshots(all *config.Snapshots) {
 	all.GiveUp(all.Attempt)
-	if !slices.ContainsFunc(p.config.Shards, func(s config.Shard) bool { return !isForgotten(s) }) {
+	if p.hasMadeUpConfiguration() {
 		all.Kept = nil // The list is an old copy. The marks say which snapshots there are, of those that have not been deleted.
 	}
 	salvaged := slices.DeleteFunc(slices.Clone(p.Shards), func(s Shard) bool { return s.Obstacle != nil })
