@@ -29,6 +29,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Preparing a shrink](preparing-a-shrink.md). How do six nodes take on the work of sixty without the tasks noticing?
 - [Warm handoffs](warm-handoffs.md). Why did look-ups wait for the bucket after a large shard had moved, and what does a new node cost a client?
 - [Render night on separate machines](separate-machines.md). What does a resize cost where nodes share no processors or links?
+- [Resizing under 4,000 clients](resizing-under-4000-clients.md). What stalls calls at the studio's size?
 - [The studio's whole peak](the-peak.md). Do reads, look-ups and frames grow with the nodes, and what limits a large cluster?
 - [Where render night's time goes](where-the-time-goes.md). At full size, what do the machines and the calls wait for, and how far is that from the limit?
 - [Serving a crowd without losing the nodes](crowds.md). How do heartbeats get past thousands of handshakes?
