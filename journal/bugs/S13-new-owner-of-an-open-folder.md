@@ -16,8 +16,19 @@ A new tester of that fix, a model, found that a mount's own `chown` missed a [tw
 
 The first fix only asked after each revocation until it had a lease again, which the `chown` did not wait for. That stays, for folders that are held in other ways.
 
+## A look-up without a lease
+`TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce` later failed once in CI, and in 4 of 170 runs on crowded cores. 0.6.0 has the same code.
+The first guess was a reply that brought the old owner back, as in [N201](N201-an-old-mode-comes-back.md). A trace of each reply and revocation showed that the mount had heard nothing at all.
+
+The look-up of the `O_PATH` open had got no lease on the folder's permissions, so the `chown` had nothing to revoke. An owner withholds that lease while a record about the folder is pending, as just after a `mkdir` across shards. It also does so after two changes in a row, and from a request that has waited for 250 ms.
+The path of such a descriptor lagged after a rename, too. A `chdir` already took the lease on the owners in that case, and now an open with `O_PATH` does. That costs it one round trip, and only when the first lease is missing.
+
+Reading showed a second hole. A request for the lease on the owners that had waited for 250 ms got an empty reply, which the mount took for a grant. The client now asks again, as the mount already did for a file's size.
+
+`TestAFolderThatIsHeldJustAfterAChangeHasItsNewOwnerAndPathAtOnce` and `shard.TestAFoldersOwnersAreLeasedHoweverLongTheirOwnerTakes` stage the two, and fail every time without the fixes.
+
 ## What is left
-The kernel tells a mount nothing of an `O_PATH` descriptor, so a `chmod` through one can still be refused for a moment, unless the folder is among the 64 last used. Those get the lease as the `chown` begins, as for [N25](N25-getcwd-lags.md). An `fchmod` can be refused while the mount has no lease, as in a cut, since the kernel sends nothing that could wait.
+The kernel tells a mount nothing of an `O_PATH` descriptor, so a `chmod` through one can still be refused for a moment, unless the folder is among the 64 last used. Those get the lease as the `chown` begins, as for [N25](N25-getcwd-lags.md). A `chown` that overlaps the open itself can be missed too. An `fchmod` can be refused while the mount has no lease, as in a cut, since the kernel sends nothing that could wait.
 The revocation also gives way after 1 s, in case a rename of the folder holds the push up and waits for this mount. Repeat the call, or give the folder's path. A former owner is always refused.
 
 ## Tests

@@ -38,7 +38,11 @@ func (c *Client) LeaseOwners(ctx context.Context, dir ident.Ino) (fsop.Attr, Lea
 	if attr, held := c.spareOwners(dir); held != (Lease{}) {
 		return attr, held, nil
 	}
-	return c.insist(ctx, fsop.LeaseOwners, fsop.SizeKey(dir))
+	for { // A request that has waited long at the owner gets an empty reply.
+		if attr, held, err := c.insist(ctx, fsop.LeaseOwners, fsop.SizeKey(dir)); err != nil || attr.Ino != 0 {
+			return attr, held, err
+		}
+	}
 }
 
 // LeaseRun is LeaseSize for the file's RunKey.

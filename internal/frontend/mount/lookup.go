@@ -119,6 +119,7 @@ func (ops *nameOps) lookup(r *request, dir *node) error {
 	}
 	if child.isDir {
 		ops.noteRecent(child)
+		ops.moves.expectOnLookup(r, child)
 	}
 	if mustAsk {
 		trail.awaitQuestion(child)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/rule"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 )
 
 // RuleAwaitFollowers is what makes getcwd show another mount's rename at once.
@@ -35,23 +36,38 @@ func (m *moves) announce(ctx context.Context, n *node) {
 
 // expect is for the revocation of a folder's AccessKey. It also follows each move, after which that key is withheld for a while.
 func (m *moves) expect(n *node) {
+	ctx, cancel := context.WithTimeout(m.ctx, clock.LeaseTerm/3)
+	defer cancel()
+	m.expectWithin(ctx, n)
+}
+
+func (m *moves) expectWithin(ctx context.Context, n *node) {
 	m.mu.RLock()
 	_, used := m.recent[n]
 	used = used && n.parent != nil && !n.movedHere
 	if m.mu.RUnlock(); used {
-		ctx, cancel := context.WithTimeout(m.ctx, clock.LeaseTerm/3)
-		defer cancel()
 		_, _, _ = m.client.LeaseOwners(ctx, n.ino) // The mount follows by itself in any case.
 	}
 }
 
-// expectOnEntry is for a GETATTR. A job may be entering a folder that has just changed, whose AccessKey is withheld. No revocation
-// would then tell of its next move.
+// expectOnEntry is for a GETATTR. A job may be entering a folder whose AccessKey is withheld, as when it has just been made or
+// changed, or its owner was slow to answer. No revocation would then tell of its next move or its next owner.
 func (m *moves) expectOnEntry(r *request, n *node) {
+	m.expectIf(r, n, func(call thread.Call) bool { return call.AsksAccess()&unix.X_OK != 0 })
+}
+
+// expectOnLookup is the same for an open with O_PATH, which sends no other request.
+func (m *moves) expectOnLookup(r *request, n *node) {
+	if !m.isMover(r) {
+		m.expectIf(r, n, thread.Call.MayOpenPath)
+	}
+}
+
+func (m *moves) expectIf(r *request, n *node, holds func(thread.Call) bool) {
 	if _, lease := m.client.CachedAccess(n.ino); lease.Until() != 0 {
 		return
-	} else if call, err := r.Thread().AwaitCall(r.Context()); err == nil && call.AsksAccess()&unix.X_OK != 0 {
-		m.expect(n)
+	} else if call, err := r.Thread().AwaitCall(r.Context()); err == nil && holds(call) {
+		m.expectWithin(r.Context(), n)
 		m.mayHaveMoved(n) // It may have been renamed since its look-up.
 	}
 }

@@ -134,6 +134,34 @@ func TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce(t *testing.T) {
 	}
 }
 
+// Two changes in a row that recall it keep the folder's AccessKey from being leased for four times as long as lay between them.
+func TestAFolderThatIsHeldJustAfterAChangeHasItsNewOwnerAndPathAtOnce(t *testing.T) {
+	needRoot(t)
+	a, b := twoMounts(t)
+	third := folder{mounted: startMount(t), t: t}
+	third.root = filepath.Join(third.dir, filepath.Base(a.root))
+	for round, prompt := 0, 0; prompt < 2; round++ {
+		given, moved := fmt.Sprint("given", round), fmt.Sprint("moved", round)
+		a.mkdirs(given, moved)
+		for _, mode := range []os.FileMode{0o775, 0o755} {
+			time.Sleep(400 * time.Millisecond)
+			third.stat(given)
+			third.stat(moved)
+			must(t, errors.Join(os.Chmod(a.path(given), mode), os.Chmod(a.path(moved), mode)))
+		}
+		held, inside, began := fmt.Sprint("/proc/self/fd/", b.open(given, unix.O_PATH).Fd()), b.open(moved, unix.O_PATH), time.Now()
+		must(t, os.Chown(a.path(given), present, present))
+		refusal := as(present, present, nil, func() error { return unix.Chmod(held, 0o700) })
+		if must(t, a.rename(moved, moved+".b")); time.Since(began) < time.Second {
+			wantEqual(t, "the path", pathOf(t, inside), b.path(moved+".b"))
+			must(t, refusal)
+			prompt++
+		} else if round > 50 {
+			t.Fatal("the changes are slow")
+		}
+	}
+}
+
 func TestTheMountThatMovesAFolderGivesNoOldParentOnceAnotherHasSeenTheMove(t *testing.T) {
 	a, b := twoMounts(t)
 	for round := range 30 {

@@ -160,6 +160,12 @@ func (c Call) MayLock() bool {
 	return true
 }
 
+// MayOpenPath reports whether the call is an open with O_PATH, or an openat2, whose flags are in the caller's memory.
+func (c Call) MayOpenPath() bool {
+	return c.number == unix.SYS_OPENAT2 || c.number == unix.SYS_OPENAT && c.args[2]&unix.O_PATH != 0 ||
+		slices.Contains(oldOpenCalls, c.number) && c.args[1]&unix.O_PATH != 0
+}
+
 const x32Call = 1 << 30
 
 // parseCall takes a call's number, its arguments, the stack pointer and the program counter. A worker of io_uring shows

@@ -25,6 +25,8 @@ const narrowOpenByHandle = 342
 // narrowPreadOffset is the argument at which the two halves of the offset of a 32-bit pread or pwrite begin.
 const narrowPreadOffset = 3
 
+var oldOpenCalls = []uint64{unix.SYS_OPEN}
+
 var oldAccessCalls = []uint64{unix.SYS_ACCESS}
 
 var oldDescriptorCalls = []uint64{unix.SYS_FUTIMESAT}

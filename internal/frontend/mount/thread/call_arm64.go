@@ -3,7 +3,7 @@ package thread
 import "golang.org/x/sys/unix"
 
 // This architecture has only the calls that take a directory descriptor.
-var oldRenameCalls, oldCreateCalls, oldPathCalls []uint64
+var oldRenameCalls, oldCreateCalls, oldOpenCalls, oldPathCalls []uint64
 
 // narrowRenameCalls are the renames of a 32-bit program.
 var narrowRenameCalls = []uint64{38, 329, 382}
