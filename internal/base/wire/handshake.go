@@ -24,6 +24,9 @@ const (
 	greetingSize = len(magic) + 2 + 1 + 2
 )
 
+// RefusesClient begins the reason of each refusal in a greeting. No version may change it, since it tells a refusal in a program's output.
+const RefusesClient = "the node refuses this client"
+
 func tlsConfig(credential *creds.Credential) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -195,7 +198,7 @@ func (s *Server) greetClient(c *serverConn) error {
 		}
 	}
 	if refusal != nil {
-		refusal = Errorf(refusal.Code, "the node refuses this client: %v", refusal)
+		refusal = Errorf(refusal.Code, "%s: %v", RefusesClient, refusal)
 		return errors.Join(refusal, writeGreeting(c.tls, c.version, refusal.Code, refusal.Message))
 	}
 	err = writeGreeting(c.tls, c.version, 0, withLife(s.kin.sign(strconv.FormatInt(int64(s.clock.Now()), 10)), life))

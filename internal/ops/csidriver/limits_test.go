@@ -103,4 +103,7 @@ func TestNewPodsStartAfterAnEvictionAndARefusedMountIsDropped(t *testing.T) {
 	f.await("the mounts are dropped, though the kubelet keeps asking", func() bool {
 		return h.tryPublish(h.request("late", "/", secret)) != nil && h.sharedMounts() == 0
 	})
+	if err := h.tryPublish(h.request("late", "/", secret)); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("a revoked secret that has no mount gave %v", err)
+	}
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/mount"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 )
@@ -177,7 +178,9 @@ func (m *mounts) start(ctx context.Context, s *sharedMount, credential *creds.Cr
 		"--protect-folder=false"} // No job can reach the bare folder.
 	command := exec.CommandContext(ctx, m.program.path, append(args, flags...)...)
 	command.Cancel = func() error { return command.Process.Signal(unix.SIGTERM) } // It then ends what it has started.
-	if output, err := command.CombinedOutput(); err != nil {
+	if output, err := command.CombinedOutput(); err != nil && bytes.Contains(output, []byte(wire.RefusesClient)) {
+		return fmt.Errorf("%w: %s", unix.EACCES, bytes.TrimSpace(output))
+	} else if err != nil {
 		return fmt.Errorf("%w (%w): %s", errNotMounted, err, bytes.TrimSpace(output))
 	}
 	m.Log.Info("mounted", "dir", tree, "credential", credential.Identity().Name)
