@@ -17,7 +17,7 @@ A new tester of that fix, a model, found that a mount's own `chown` missed a [tw
 The first fix only asked after each revocation until it had a lease again, which the `chown` did not wait for. That stays, for folders that are held in other ways.
 
 ## A look-up without a lease
-`TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce` later failed once in CI, and in 4 of 170 runs on crowded cores. 0.6.0 has the same code.
+`TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce` later failed once in CI, and in 25 of 180 traced runs on crowded cores. 0.6.0 has the same code.
 The first guess was a reply that brought the old owner back, as in [N201](N201-an-old-mode-comes-back.md). A trace of each reply and revocation showed that the mount had heard nothing at all.
 
 The look-up of the `O_PATH` open had got no lease on the folder's permissions, so the `chown` had nothing to revoke. An owner withholds that lease while a record about the folder is pending, as just after a `mkdir` across shards. It also does so after two changes in a row, and from a request that has waited for 250 ms.
