@@ -1,9 +1,15 @@
 package wire
 
 import (
+	"io"
 	"net"
+	"os"
 	"syscall"
+	"unsafe"
 )
+
+// An ordinary system call wakes the runtime's monitor, which costs an idle process more than the call does. Go's sockets
+// never block, so theirs need not tell the runtime.
 
 // TryWriter is a connection that can write without waiting. Connections that have a descriptor need not implement it;
 // any other that does not costs a goroutine for each write.
@@ -24,7 +30,8 @@ func TryWriteFunc(conn net.Conn) func([]byte) int {
 	}
 	var rest []byte
 	once := func(fd uintptr) bool {
-		if n, err := syscall.Write(int(fd), rest); err == nil { // Go's sockets never block.
+		orderForRaceDetector()
+		if n, errno := transfer(syscall.SYS_SENDTO, fd, rest, syscall.MSG_NOSIGNAL); errno == 0 {
 			rest = rest[n:]
 		}
 		return true
@@ -38,6 +45,40 @@ func TryWriteFunc(conn net.Conn) func([]byte) int {
 	}
 }
 
+// ReadFunc returns a cheaper form of conn's Read. It serves one reader at a time.
+func ReadFunc(conn net.Conn) func([]byte) (int, error) {
+	raw := descriptorOf(conn)
+	if raw == nil {
+		return conn.Read
+	}
+	var (
+		into  []byte
+		n     int
+		errno syscall.Errno
+	)
+	once := func(fd uintptr) bool {
+		n, errno = transfer(syscall.SYS_RECVFROM, fd, into, 0)
+		return errno != syscall.EAGAIN
+	}
+	return func(p []byte) (int, error) {
+		if len(p) == 0 {
+			return 0, nil
+		}
+		into = p
+		err := raw.Read(once)
+		orderForRaceDetector()
+		switch into = nil; {
+		case err != nil:
+			return 0, err
+		case errno != 0:
+			return 0, os.NewSyscallError("read", errno)
+		case n == 0:
+			return 0, io.EOF
+		}
+		return n, nil
+	}
+}
+
 // descriptorOf returns nil for a connection that has none.
 func descriptorOf(conn net.Conn) syscall.RawConn {
 	if conn, has := conn.(syscall.Conn); has {
@@ -46,4 +87,10 @@ func descriptorOf(conn net.Conn) syscall.RawConn {
 		}
 	}
 	return nil
+}
+
+// transfer sends or receives without waiting.
+func transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := syscall.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags|syscall.MSG_DONTWAIT, 0, 0)
+	return int(n), errno
 }

@@ -27,6 +27,7 @@ var blocks = sync.Pool{New: func() any { return new(block) }}
 // collects, so that TLS never waits while it holds its write lock.
 type socket struct {
 	net.Conn
+	read        func([]byte) (int, error)
 	tryWrite    func([]byte) int
 	beforeWait  func()      // if set, is called before each read from the connection
 	turnstile   *Turnstile  // if set, is passed after each read from the connection
@@ -55,7 +56,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	return &socket{Conn: conn, tryWrite: TryWriteFunc(conn)}
+	return &socket{Conn: conn, read: ReadFunc(conn), tryWrite: TryWriteFunc(conn)}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -71,12 +72,12 @@ func (s *socket) Read(p []byte) (int, error) {
 			s.beforeWait()
 		}
 		if !s.established || !s.filled && s.expected <= recordSize {
-			n, err := s.Conn.Read(p)
+			n, err := s.read(p)
 			s.filled = s.established && n == len(p)
 			return n, err
 		}
 		s.readBlock = blocks.Get().(*block)
-		n, err := s.Conn.Read(s.readBlock[:])
+		n, err := s.read(s.readBlock[:])
 		if n == 0 {
 			return 0, err
 		}

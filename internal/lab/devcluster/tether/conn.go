@@ -22,6 +22,7 @@ const (
 type conn struct {
 	net.Conn
 	tether   *Tether
+	read     func([]byte) (int, error)
 	tryWrite func([]byte) int
 	arrived  []byte // read from the socket during a cut, and not yet returned; belongs to the one reader
 
@@ -36,12 +37,12 @@ type conn struct {
 }
 
 func newConn(inner net.Conn, tether *Tether) *conn {
-	return &conn{Conn: inner, tether: tether, tryWrite: wire.TryWriteFunc(inner)}
+	return &conn{Conn: inner, tether: tether, read: wire.ReadFunc(inner), tryWrite: wire.TryWriteFunc(inner)}
 }
 
 func (c *conn) Read(p []byte) (n int, err error) {
 	if len(c.arrived) == 0 {
-		n, err = c.Conn.Read(p)
+		n, err = c.read(p)
 		if c.closed.Load() {
 			return 0, net.ErrClosed
 		}
