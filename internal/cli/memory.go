@@ -63,7 +63,7 @@ func checkMountMemory(cmd *cobra.Command, limit, cache int64) error {
 // yieldToLiveHeap raises the collector's limit while more than that cannot be freed. It would otherwise run without end.
 func yieldToLiveHeap(ctx context.Context, limit int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for clock.Sleep(ctx, time.Second) == nil {
+	for grid := (clock.System{}).Grid(); grid.Sleep(ctx, time.Second) == nil; {
 		metrics.Read(live)
 		debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())*4/3))
 	}

@@ -31,6 +31,8 @@ type Clock interface {
 	Now() Instant
 	// Wall reads the calendar clock. It may jump, and is good only for file times.
 	Wall() time.Time
+	// Grid returns the moments for periodic chores.
+	Grid() Grid
 }
 
 // Virtual follows package time, for use inside a testing/synctest bubble.
@@ -41,6 +43,9 @@ func (Virtual) Now() Instant { return Instant(time.Now().UnixNano()) }
 
 // Wall implements Clock.
 func (Virtual) Wall() time.Time { return time.Now() }
+
+// Grid implements Clock.
+func (Virtual) Grid() Grid { return GridThrough(time.Unix(0, 0)) }
 
 // Sleep waits for d, or returns the cause of ctx's end.
 func Sleep(ctx context.Context, d time.Duration) error {

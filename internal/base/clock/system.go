@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -56,3 +57,8 @@ func calibrate(floor Instant) *calibration {
 
 // Wall implements Clock.
 func (System) Wall() time.Time { return time.Now() }
+
+var processGrid = GridThrough(time.Now().Add(-rand.N(GridStep)))
+
+// Grid implements Clock.
+func (System) Grid() Grid { return processGrid }

@@ -35,7 +35,11 @@ func Run(ctx context.Context, jobs func() int64) {
 			pause := unix.NsecToTimespec(int64(nap))
 			_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&pause)), 0, 0) //nolint:gosec // An ordinary call would give the processor up.
 		}
-		before, _ = now, clock.Sleep(ctx, time.Until(next))
+		pause := time.Until(next)
+		if now-before < leastJobs {
+			pause = clock.System{}.Grid().Round(clock.GridStep)
+		}
+		before, _ = now, clock.Sleep(ctx, pause)
 	}
 }
 

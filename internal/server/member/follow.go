@@ -85,7 +85,7 @@ type stopAttempt struct {
 
 func (m *Member) followLoop() {
 	f := follower{Member: m}
-	ticker := time.NewTicker(tick)
+	ticker := m.o.Clock.Grid().NewTicker(tick)
 	defer ticker.Stop()
 	var waiter chan struct{}
 	for {
@@ -103,6 +103,7 @@ func (m *Member) followLoop() {
 		select {
 		case <-replaced:
 		case <-ticker.C:
+			ticker.Next()
 		case waiter = <-m.refresh:
 		case <-m.ctx.Done():
 			return

@@ -12,7 +12,7 @@ import (
 // pulseLoop keeps a watcher that is outweighed from yielding to the dead. Only the bucket can tell them from the far side
 // of a cut.
 func (m *Member) pulseLoop() {
-	for clock.Sleep(m.ctx, tick) == nil {
+	for m.o.Clock.Grid().Sleep(m.ctx, tick) == nil {
 		lifeless, err := m.findLifeless(m.outweighedBy())
 		if err != nil { // readLoop reports what is wrong with the bucket
 			_ = clock.Sleep(m.ctx, troubledReadEvery)

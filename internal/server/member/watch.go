@@ -106,11 +106,12 @@ type peer struct {
 func (p *peer) alive() bool { return p.heard && p.missed < suspectTicks }
 
 func (m *Member) watchLoop() {
-	ticker := time.NewTicker(tick)
+	ticker := m.o.Clock.Grid().NewTicker(tick)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
+			ticker.Next()
 			m.watchTick()
 		case addr := <-m.hungUp:
 			m.pollAfterHangUp(addr)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
@@ -57,6 +58,7 @@ type Options struct {
 	Overdue func() int64
 	// Passed, if set, is told of each size that has been stored and read back while a request was overdue.
 	Passed func(bytes int64, setOut time.Time)
+	Grid   clock.Grid
 	Random *rand.Rand
 	Log    *slog.Logger
 }
@@ -100,11 +102,12 @@ func (p *Prober) Start(o Options) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.o, p.stop, p.complain.Interval, p.sending = o, stop, time.Minute, make(chan struct{}, 1)
 	p.running.Go(func() {
-		ticker := time.NewTicker(Interval)
+		ticker := o.Grid.NewTicker(Interval)
 		defer ticker.Stop()
 		for {
 			select {
 			case due := <-ticker.C:
+				ticker.Next()
 				p.probe(ctx, due)
 			case <-ctx.Done():
 				return

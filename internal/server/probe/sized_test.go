@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/probe"
@@ -79,6 +80,7 @@ func withProbers(t *testing.T, suspects trouble, ways func(*pair) (suspects, wit
 		start := func(prober *probe.Prober, self config.Node, way bucket.Bucket, own trouble) {
 			prober.NotePulse(time.Millisecond, nil, false)
 			prober.Start(probe.Options{
+				Grid: clock.Virtual{}.Grid(),
 				Self: self.Boot, Name: self.Name, Config: func() *config.Config { return c }, Bucket: way,
 				Sync: func(done func(error)) { done(nil) }, Echo: func(context.Context, string) error { return nil },
 				CacheLatency: func() time.Duration { return 0 }, Random: ident.SeededRandom(1), Log: slog.New(slog.DiscardHandler),

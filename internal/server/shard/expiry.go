@@ -29,7 +29,7 @@ const (
 // expiryLoop drops what clients have stopped using: unlinked inodes and answers. That may wait for the bucket, so it is
 // done aside, and a long purge does not hold up the keeping of time.
 func (o *owner) expiryLoop() {
-	ticker := time.NewTicker(tidyEvery)
+	ticker := o.host.Clock.Grid().NewTicker(tidyEvery)
 	defer ticker.Stop()
 	previous := o.host.Clock.Now()
 	purged, forgot := previous.Add(-purgeEvery), previous
@@ -41,6 +41,7 @@ func (o *owner) expiryLoop() {
 	for {
 		select {
 		case <-ticker.C:
+			ticker.Next()
 		case <-o.ctx.Done():
 			return
 		case <-o.log.Done():

@@ -16,7 +16,7 @@ import (
 
 const (
 	// standbyEvery spaces a standby's rounds, and steerEvery those in which some log's consent is on its way.
-	standbyEvery, steerEvery = 200 * time.Millisecond, 50 * time.Millisecond
+	standbyEvery, steerEvery = clock.GridStep, 50 * time.Millisecond
 	// consentLingers is how long the bucket must work again before the node's owners withhold their consent.
 	consentLingers = 3 * time.Second
 	// announceEvery is how often the other nodes are reminded of the shards that are served here unknown to the configuration.
@@ -51,9 +51,10 @@ func startStandby(h *Host) {
 
 func (s *standby) run() {
 	h := s.host
-	for pause := standbyEvery; clock.Sleep(h.ctx, pause) == nil; {
+	grid := h.Clock.Grid()
+	for pause := grid.Round(standbyEvery); clock.Sleep(h.ctx, pause) == nil; {
 		cfg, now := h.config.Load(), h.Clock.Now()
-		if pause = standbyEvery; cfg == nil {
+		if pause = grid.Round(standbyEvery); cfg == nil {
 			continue
 		}
 		if h.BucketFails() {

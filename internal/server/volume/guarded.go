@@ -50,7 +50,7 @@ func (d *guardedDir) Lock() (io.Closer, error) {
 	d.locked, d.folder, d.mount, d.files = locked, folder, mountOf(d.String()), map[string]*os.File{}
 	var guard sync.WaitGroup
 	guard.Go(func() {
-		for clock.Sleep(locked, guardEvery) == nil {
+		for grid := (clock.System{}).Grid(); grid.Sleep(locked, guardEvery) == nil; {
 			d.mu.Lock()
 			d.repair()
 			d.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 // Clock is one host's clock. Until it is told otherwise it keeps virtual time, from an origin of its own.
 type Clock struct {
 	suspended *atomic.Int64 // the cluster's
+	grid      clock.Grid
 
 	mu      sync.Mutex    // guards the below
 	since   time.Time     // of the last change of drift
@@ -29,7 +30,8 @@ func (c *Cluster) Clock(host string) *Clock {
 // clock is Clock with mu held.
 func (c *Cluster) clock(host string) *Clock {
 	if c.clocks[host] == nil {
-		c.clocks[host] = &Clock{suspended: &c.suspended, since: time.Now(), reading: clock.Instant(1 + c.random.Int64N(int64(time.Hour)))}
+		uptime := time.Duration(1 + c.random.Int64N(int64(time.Hour)))
+		c.clocks[host] = &Clock{suspended: &c.suspended, grid: clock.GridThrough(time.Now().Add(-uptime)), since: time.Now(), reading: clock.Instant(uptime)}
 	}
 	return c.clocks[host]
 }
@@ -55,6 +57,9 @@ func (c *Clock) Wall() time.Time {
 	defer c.mu.Unlock()
 	return time.Now().Add(c.wallOff)
 }
+
+// Grid implements clock.Clock.
+func (c *Clock) Grid() clock.Grid { return c.grid }
 
 // SetDrift makes the lease clock gain that much for each unit of virtual time, or with a negative drift lose it.
 func (c *Clock) SetDrift(drift float64) {
