@@ -211,7 +211,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	c.namedAt.Store(int64(c.clock.Now()))
 	c.holder = lease.NewHolder(lease.HolderOptions{
 		ID: c.id, Client: c.wire, Routes: c.router, Clock: c.clock, Drop: c.drop, Observer: opts.Observer, Behind: c.behind,
-		RoundTrip: c.distance.roundTrip,
+		RoundTrip: c.distance.roundTrip, Crowd: c.router.Crowd,
 	})
 	if c.letGo = opts.LetGo; c.letGo == nil {
 		c.letGo = func([]fsop.Key) bool { return opts.Observer == nil }
@@ -235,6 +235,7 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 	}
 	c.meetNodes(random, opts.Addrs)
 	c.spawn(c.followNodes)
+	c.spawn(func() { c.router.FollowContacts(c.life, c.holder.SetContacts) })
 	c.spawn(c.keep)
 	c.router.PreconnectAsClient(c.holder.Follow)
 	return c, nil

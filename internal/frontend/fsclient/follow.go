@@ -12,16 +12,13 @@ import (
 // A client that starts in a crowd meets the nodes that it has not needed yet between these times.
 const soonestInCrowd, latestInCrowd = 15 * time.Second, time.Minute
 
-// followNodes keeps the holder's contacts in step with the routing table, and warns when the client's zone has no node.
+// followNodes warns when the client's zone has no node.
 func (c *Client) followNodes() {
 	zone := c.wire.Zone()
 	for known := new(route.Table); ; {
 		table, err := c.router.Next(c.life, known.Epoch)
 		if err != nil {
 			return
-		}
-		if !slices.Equal(table.Nodes, known.Nodes) {
-			c.holder.SetContacts(table.ContactsFor(c.id))
 		}
 		if zone != "" && !table.HasZone(zone) && (known.Epoch == 0 || known.HasZone(zone)) {
 			c.log.Warn("no node runs in this client's zone, so it reads from any: compare the zone with those in `shoal status`", "zone", zone)

@@ -29,7 +29,7 @@ func (l *WriteLease) pleadWhenLate() {
 		if l.untilLate() > 0 {
 			continue
 		}
-		nodes := l.client.router.Table().ContactsFor(l.client.id)
+		nodes := l.client.router.Contacts()
 		var pleading sync.WaitGroup
 		for _, via := range nodes[:min(len(nodes), goBetweens)] {
 			pleading.Go(func() { l.pleadThrough(via) })

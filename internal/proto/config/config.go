@@ -188,6 +188,8 @@ type Node struct {
 	// Passing is set for a spot node whose name ends with its machine, so that no list keeps the name once the node has gone.
 	// A planner of 0.5.0 drops the mark, and then keeps the name as it does any other.
 	Passing bool
+	// Processors is how many the node has, or zero if that is not known yet. It is a hint, which a planner of 0.6.0 drops.
+	Processors uint16
 }
 
 // InService reports whether the node has been admitted, and has not been taken out since.

@@ -1018,8 +1018,8 @@ func (z *Life) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -1061,6 +1061,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Knows))
 	o = msgp.AppendBool(o, z.Spot)
 	o = msgp.AppendBool(o, z.Passing)
+	o = msgp.AppendUint16(o, z.Processors)
 	return
 }
 
@@ -1221,6 +1222,14 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Processors, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Processors")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1235,7 +1244,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 3 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s = 3 + z.Name.Msgsize() + z.Zone.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint8Size + z.Volume.Msgsize() + z.Boot.Msgsize() + msgp.BoolSize + z.Since.Msgsize() + z.Former.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 

@@ -57,6 +57,8 @@ type HolderOptions struct {
 	Behind func() bool
 	// RoundTrip, if set, returns how far the client is from the cluster at best, or zero if it is near.
 	RoundTrip func() time.Duration
+	// Crowd, if set, returns about how many clients the cluster has.
+	Crowd func() int
 }
 
 // Holder keeps one client's leases alive, and answers their revocation.
@@ -72,14 +74,14 @@ type Holder struct {
 	// surrenders counts surrendered by hash, so that most leases are checked without the lock.
 	surrenders [1 << revokedAtBits]atomic.Int32
 
-	mu             sync.Mutex // guards the maps, every link, and writes to every Tenure
-	tenures        map[ident.Shard]*Tenure
-	links          map[string]*link
-	surrendered    map[fsop.Key]int
-	observing      map[fsop.Key]chan struct{} // closed when the latest call for it returns
-	contacts       contacts
-	heartbeatBatch *heartbeatBatch // being gathered, or nil
-	direct         *rate.Limiter   // of the heartbeats that a holder with many nodes sends past its relays
+	mu                    sync.Mutex // guards the maps, every link, and writes to every Tenure
+	tenures               map[ident.Shard]*Tenure
+	links                 map[string]*link
+	surrendered           map[fsop.Key]int
+	observing             map[fsop.Key]chan struct{} // closed when the latest call for it returns
+	contacts              contacts
+	gathering, lastParcel *parcel       // Either may be nil.
+	direct                *rate.Limiter // of the heartbeats that a holder with many nodes sends past its relays
 }
 
 // NewHolder starts nothing until it has a grant or contacts.

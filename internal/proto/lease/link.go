@@ -212,7 +212,7 @@ var errNotRelayed = wire.Errorf(wire.Unreachable, "no contact has passed the hea
 // the circle, nor a wait behind a crowd, which a relay's batch goes round.
 func (l *link) mayAsk() bool {
 	h := l.holder
-	return h.direct.Tokens() >= 1 && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) && !h.Client.Crowded(l.addr)
+	return h.direct.Tokens() >= 1 && h.hasTurn() && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) && !h.Client.Crowded(l.addr)
 }
 
 // send returns the reply to a heartbeat, and a moment before the node got it.
@@ -220,11 +220,17 @@ func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant
 	h := l.holder
 	many := h.hasManyLinks()
 	takeTurn := func() bool { return !many || l.mayAsk() && h.direct.Allow() }
-	if sent := h.Clock.Now(); relayed || !takeTurn() {
-		if reply := h.post(l.addr, req); reply != nil {
-			return reply, sent, nil
-		} else if !takeTurn() {
-			return nil, 0, errNotRelayed
+	if relayed || !takeTurn() {
+		p, index := h.post(l.addr, req)
+		select {
+		case <-p.done:
+		case <-time.After(directAfter):
+		}
+		if p.reply(index) != nil || !takeTurn() {
+			if <-p.done; p.reply(index) == nil {
+				return nil, 0, errNotRelayed
+			}
+			return p.reply(index), p.sent, nil
 		}
 	}
 	sent := h.Clock.Now()
@@ -250,7 +256,7 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 		}
 	}
 	if len(h.links) >= relayFrom && (shortest >= leastRelayedLease || !l.mayAsk()) {
-		return heartbeatBatchEvery - time.Duration((uint64(now)+uint64(h.ID)>>1)%uint64(heartbeatBatchEvery)), true
+		return h.nextBeat(now).Sub(now), true
 	}
 	return max(shortest/3, minRenewGap), false
 }

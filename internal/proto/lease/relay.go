@@ -22,9 +22,6 @@ const (
 	// leastRelayedLease leaves time for the next heartbeat batch to go astray, and for a direct heartbeat after that.
 	leastRelayedLease = 2 * time.Second
 
-	// A holder that is short of time finds its relays late. If it then asked all its nodes directly, it would stay so.
-	directEachSecond, directAtOnce = 4, 32
-
 	heartbeatBatchGathers = 10 * time.Millisecond
 	batchGathers          = 100 * time.Millisecond
 	relayTimeout          = 300 * time.Millisecond
@@ -46,10 +43,9 @@ func (p *heartbeatBatch) add(req *renewRequest) (index int) {
 // deliver asks each node in turn, as the one before fails or is slow, and returns the first to answer. A slow one may
 // still be that: if all are busy, to give up on them would only turn one message into many.
 func (p *heartbeatBatch) deliver(ctx context.Context, method wire.Method[renewals, renewed], client *wire.Client, addrs ...string) (answered string) {
-	defer close(p.done)
 	var calls sync.WaitGroup
 	var first sync.Once
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(addrs))*heartbeatBatchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for i := 0; i < len(addrs) && ctx.Err() == nil; i++ {
 		turn, pass := context.WithTimeout(ctx, heartbeatBatchTimeout)
@@ -76,31 +72,6 @@ func (p *heartbeatBatch) reply(index int) *renewReply {
 	default:
 	}
 	return nil
-}
-
-// post sends a heartbeat through the holder's relay. The first of a heartbeat batch waits for the others, and sends it.
-func (h *Holder) post(addr string, req *renewRequest) *renewReply {
-	h.mu.Lock()
-	if h.heartbeatBatch == nil {
-		h.heartbeatBatch = &heartbeatBatch{done: make(chan struct{})}
-	}
-	p := h.heartbeatBatch
-	index := p.add(req)
-	p.Addrs = append(p.Addrs, addr)
-	h.mu.Unlock()
-	if index == 0 {
-		_ = clock.Sleep(h.life, heartbeatBatchGathers) // the call sees the close
-		h.mu.Lock()
-		h.heartbeatBatch = nil
-		relays := h.contacts.chosen
-		h.mu.Unlock()
-		answered := p.deliver(h.life, relayMethod, h.Client, relays...)
-		h.mu.Lock()
-		h.contacts.prefer(answered)
-		h.mu.Unlock()
-	}
-	<-p.done
-	return p.reply(index)
 }
 
 // Relay passes holders' heartbeats on to other nodes.
@@ -170,7 +141,10 @@ func (r *Relay) batchFor(addr string) *heartbeatBatch {
 			r.mu.Lock()
 			delete(r.batches, addr)
 			r.mu.Unlock()
-			batch.deliver(r.life, renewManyMethod, r.peers, addr)
+			ctx, cancel := context.WithTimeout(r.life, heartbeatBatchTimeout)
+			defer cancel()
+			batch.deliver(ctx, renewManyMethod, r.peers, addr)
+			close(batch.done)
 		})
 	}
 	return r.batches[addr]

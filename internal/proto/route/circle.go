@@ -51,7 +51,17 @@ func (t *Table) runsByDay(addr string) bool {
 func (r *Router) SetCrowd(clients int) { r.crowd.Store(uint32(clients)) }
 
 // hearCrowd lets a client's estimate fall only slowly, since a node that has just started knows of too few.
-func (r *Router) hearCrowd(clients uint32) { r.crowd.Store(max(clients, r.crowd.Load()*7/8)) }
+func (r *Router) hearCrowd(clients uint32) {
+	if clients = max(clients, r.crowd.Load()*7/8); r.crowd.Swap(clients) != clients {
+		select {
+		case r.crowdChanged <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Crowd returns about how many clients the cluster has.
+func (r *Router) Crowd() int { return int(r.crowd.Load()) }
 
 func (r *Router) clientsPerNode() int {
 	return max(1, int(r.crowd.Load())/max(1, len(r.Table().Nodes)))

@@ -14,6 +14,8 @@ import (
 const (
 	shortestBackoff = time.Millisecond
 	longestBackoff  = 100 * time.Millisecond
+	// The pauses of a crowd grow further, to backoffEach for each client. A new table ends any of them.
+	backoffEach, crowdsBackoff = 125 * time.Microsecond, 500 * time.Millisecond
 	// hintsInARow is how many hints are followed between two pauses, since nodes can point at each other.
 	hintsInARow = 2
 )
@@ -32,7 +34,8 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 		return wire.Errorf(wire.Invalid, "there is no shard %d: the file system has %d", shard, v.table.Shards())
 	}
 	addr, hintsFollowed, grace := v.addr(shard), 0, hungAge
-	backoff := retry.Backoff{First: shortestBackoff, Longest: longestBackoff, Random: r.random}
+	longest := min(max(longestBackoff, backoffEach*time.Duration(r.Crowd())), crowdsBackoff)
+	backoff := retry.Backoff{First: shortestBackoff, Longest: longest, Random: r.random}
 	for retried := false; ; retried = true {
 		var err error = errNoOwner
 		if addr != "" {

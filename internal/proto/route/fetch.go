@@ -22,8 +22,9 @@ const (
 	// refreshGap and pollGap bound the load that a client puts on the nodes.
 	refreshGap = 100 * time.Millisecond
 	pollGap    = 500 * time.Millisecond
-	// However many clients wait for one node, each of the others is asked about twice in refreshEach.
-	refreshEach = 500 * time.Microsecond
+	// The gap is at least refreshEach for each client of the cluster, and vainRefreshEach if there was no newer table, since all
+	// may wait for the same slow node. They still hear of a new table by their long polls.
+	refreshEach, vainRefreshEach = 500 * time.Microsecond, 2 * time.Millisecond
 	// The gap is longer if nodes were slow to say that they have nothing newer, since each slow call asks for a refresh.
 	slowRefreshFactor, longestRefreshGap = 16, 2 * time.Second
 )
@@ -43,11 +44,15 @@ func (r *Router) refreshWhenWanted() {
 		case <-r.ctx.Done():
 			return
 		}
+		had, each := r.Table(), refreshEach
 		inVain, failure := r.refresh()
+		if r.Table() == had {
+			each = vainRefreshEach
+		}
 		if r.noteRefresh(failure); r.Table().Epoch == 0 {
 			r.Refresh()
 		}
-		gap := min(max(refreshGap, slowRefreshFactor*inVain, refreshEach*time.Duration(r.clientsPerNode())), longestRefreshGap)
+		gap := min(max(refreshGap, slowRefreshFactor*inVain, each*time.Duration(r.Crowd())), longestRefreshGap)
 		if clock.Sleep(r.ctx, retry.Jitter(r.random, gap)) != nil {
 			return
 		}

@@ -25,6 +25,8 @@ type Node struct {
 	Slow bool
 	// Spot is set if the node only caches. It owns no shard, and may vanish together with all others like it.
 	Spot bool
+	// Processors is as in config.Node.
+	Processors uint16
 }
 
 // tableRequest asks for a table newer than Have. The node waits up to Wait for there to be one.

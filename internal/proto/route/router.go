@@ -41,6 +41,7 @@ type Router struct {
 	cancel        context.CancelCauseFunc
 	goroutines    sync.WaitGroup
 	refreshWanted chan struct{} // holds at most one wish
+	crowdChanged  chan struct{} // holds at most one signal, for FollowContacts
 	tries         tries
 	detours       detours
 	complaints    complaints
@@ -81,6 +82,7 @@ func NewRouter(options Options) *Router {
 		random:        options.Random,
 		log:           options.Log,
 		refreshWanted: make(chan struct{}, 1),
+		crowdChanged:  make(chan struct{}, 1),
 		refused:       make(chan struct{}),
 		detours:       detours{troubled: map[string]bool{}},
 		complaints:    complaints{last: map[complaint]time.Time{}},

@@ -49,6 +49,7 @@ func FromConfig(c *config.Config) *Table {
 			t.Nodes = append(t.Nodes, Node{
 				Name: node.Name, Zone: node.Zone, Addr: node.Addr,
 				Caching: node.State == config.Active, Boot: node.Boot, Slow: node.Fault.SlowsReads(), Spot: node.Spot,
+				Processors: node.Processors,
 			})
 			refs[node.Boot] = nodeRef(len(t.Nodes))
 		}

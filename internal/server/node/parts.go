@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -111,6 +112,7 @@ func (p *parts) Report() planner.Report {
 		Pacing:     p.host.Pacing(),
 		Throttling: planner.Throttling(p.tier.Throttling()),
 		HandsOver:  true,
+		Processors: uint16(runtime.GOMAXPROCS(0)),
 		Overdue:    p.journal.Overdue(),
 		Counters: config.Counters{
 			Ops: p.host.TotalOps(), Revocations: p.grantor.Stats().Revocations,

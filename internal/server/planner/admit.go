@@ -28,6 +28,13 @@ func (p *plan) awaitsClients(n *node) bool {
 		(n.report.Greeting || age < clientsNotice || 2*n.report.Clients.Hellos < p.greeters())
 }
 
+// noteSizes records each node's processors. That is worth no epoch of its own, and goes with the one that admits the node.
+func (p *plan) noteSizes() {
+	for _, n := range p.nodesThat((*node).alive) {
+		n.Processors = n.report.Processors
+	}
+}
+
 // greeters is about how many clients have each node in their circles. All are connected to the first nodes.
 func (p *plan) greeters() uint32 {
 	var most uint32

@@ -119,3 +119,25 @@ func TestAJoinerWaitsForACrowdThatIsStillGettingThrough(t *testing.T) {
 		t.Errorf("it waited for %v", waited)
 	}
 }
+
+// A planner of 0.6.0 drops the sizes, so they are taken from the reports and not from the joins.
+func TestNodesSizesGoWithTheNextEpochAndMakeNone(t *testing.T) {
+	m := newModel(t, 12)
+	m.grow(0, 3)
+	m.settle(10 * time.Second)
+	plan := func() *config.Config {
+		view := m.view()
+		for _, report := range view.Alive {
+			report.Processors = 8
+		}
+		return planner.Plan(m.c, view)
+	}
+	if plan() != nil {
+		t.Error("the sizes alone made an epoch")
+	}
+	m.boot(3, 3, false)
+	m.now += 2 * time.Second
+	if next := plan(); next == nil || slices.ContainsFunc(next.Nodes, func(n config.Node) bool { return n.Processors != 8 }) {
+		t.Errorf("the epoch that admits a joiner is %+v", next)
+	}
+}

@@ -61,6 +61,7 @@ func Plan(current *config.Config, view View) *config.Config {
 	if zoneCount(p.nodes, (*node).lasting) < config.CommitZones || p.yields(ours) {
 		return nil
 	}
+	p.noteSizes()
 	p.findRefused()
 	p.shunWithoutBucket(p.everyNode(), view.WithBucket)
 	p.findCuts()

@@ -77,6 +77,8 @@ type Report struct {
 	// OnlyThrottled is for how long every read of the configuration has been throttled, if no recent pulse has passed either.
 	OnlyThrottled time.Duration
 	Shrink        ShrinkReport
+	// Processors is as in config.Node.
+	Processors uint16
 }
 
 // ShrinkReport is a node's part in a config.Shrink.

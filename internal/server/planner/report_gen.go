@@ -583,8 +583,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 35
+	o = append(o, 0xdc, 0x0, 0x23)
 	o, err = z.Boot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Boot")
@@ -699,6 +699,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Shrink")
 		return
 	}
+	o = msgp.AppendUint16(o, z.Processors)
 	return
 }
 
@@ -1159,6 +1160,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Processors, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Processors")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1189,7 +1198,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0004 := range z.Failing {
 		s += 1 + msgp.StringPrefixSize + len(z.Failing[za0004].Verb) + msgp.StringPrefixSize + len(z.Failing[za0004].Reason)
 	}
-	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + 1 + msgp.Float64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + z.Shrink.Msgsize()
+	s += z.Clients.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + 1 + msgp.Float64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + z.Shrink.Msgsize() + msgp.Uint16Size
 	return
 }
 
