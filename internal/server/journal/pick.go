@@ -10,11 +10,7 @@ import (
 
 // The records of frames that are written at once lie among each other. An owner that has just taken their shard would fetch
 // them all for each frame if it read ahead, so it names the ones that it wants.
-const (
-	pickBytes = 512 << 10
-	// picksForFlushes are under way at once, which bounds what a client's pick can queue behind.
-	picksForFlushes = 4
-)
+const pickBytes = 512 << 10
 
 // MayPick reports whether a committed record is only on other nodes, and Pick can get it.
 func (l *Log) MayPick(pos ident.Pos) bool {
@@ -42,12 +38,8 @@ func (l *Log) Pick(ctx context.Context, wanted []ident.Pos) ([][]byte, error) {
 	}
 	inSegment, _ := slices.BinarySearch(wanted, req.Last+1)
 	req.Then, req.Last, req.Bytes = wanted[1:inSegment], wanted[inSegment-1], pickBytes
-	turns := s.pickTurn
-	if s.Congested() {
-		turns = s.payloadTurn
-	}
-	if ctx.Value(flushKey{}) != nil {
-		release, err := takeTurn(ctx, turns)
+	if need, isFlush := flushNeed(ctx); isFlush {
+		release, err := s.flushTurns.take(ctx, need)
 		if err != nil {
 			return nil, err
 		}

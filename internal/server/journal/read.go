@@ -3,7 +3,6 @@ package journal
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -14,16 +13,9 @@ import (
 
 const (
 	replayBytes = 1 << 20
-	// A congested node fetches so many payloads for its flushes at once. Many would outlast their timeout, and be sent again.
-	congestedFetches = 1
 	// lateFetch allows for a hedge, and for the largest record on a link that has room.
 	lateFetch = 500 * time.Millisecond
 )
-
-type flushKey struct{}
-
-// ForFlush returns a context whose calls of Payload give way while the node is congested.
-func ForFlush(ctx context.Context) context.Context { return context.WithValue(ctx, flushKey{}, true) }
 
 // Payload returns the verified payload of a committed record, which the caller must not change. It knows the log as far
 // as this node has owned it, and works on after that Log has ended. The error is wire.Stale if the record is trimmed,
@@ -44,7 +36,8 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 		return payload, nil
 	}
 	if s.Congested() {
-		if ctx.Value(flushKey{}) == nil { // A client's read waits for no flush that reads ahead.
+		need, isFlush := flushNeed(ctx)
+		if !isFlush { // A client's read waits for no flush that reads ahead.
 			req.Bytes = 1
 			records, err := s.fetchPayloads(ctx, req)
 			if err != nil {
@@ -52,7 +45,7 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 			}
 			return records[0].Payload, nil
 		}
-		release, err := takeTurn(ctx, s.payloadTurn)
+		release, err := s.flushTurns.take(ctx, need)
 		if err != nil {
 			return nil, err
 		}
@@ -66,28 +59,17 @@ func (s *Service) Payload(ctx context.Context, shard ident.Shard, pos ident.Pos)
 	return record.Payload, err
 }
 
-// fetchPayloads is fetch for a flush or a client. A client's passes the queue of copies, and if it is still late, the
-// node counts as congested.
+// fetchPayloads is fetch for a flush or a client. A client's passes the queue of copies. If it is still late, or one
+// that changes wait for is, the node counts as congested.
 func (s *Service) fetchPayloads(ctx context.Context, req fetchRequest) ([]volume.Record, error) {
-	req.vital = ctx.Value(flushKey{}) == nil
+	need, isFlush := flushNeed(ctx)
+	req.vital = !isFlush
 	began := s.clock.Now()
 	records, err := s.fetch(ctx, req)
-	if now := s.clock.Now(); err == nil && req.vital && now.Sub(began) > lateFetch {
+	if now := s.clock.Now(); err == nil && (req.vital || need == Now) && now.Sub(began) > lateFetch {
 		s.congestedUntil.Store(int64(now.Add(congestedFor)))
 	}
 	return records, err
-}
-
-// takeTurn waits for room among some fetches. One that takes long loses its turn, since its replicas may be away.
-func takeTurn(ctx context.Context, turns chan struct{}) (release func(), _ error) {
-	select {
-	case turns <- struct{}{}:
-		free := sync.OnceFunc(func() { <-turns })
-		overdue := time.AfterFunc(catchUpTimeout, free)
-		return func() { overdue.Stop(); free() }, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
 }
 
 // Replay calls fn for each record after the last checkpoint, in order. Call it before the first Append.

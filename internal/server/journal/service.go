@@ -60,20 +60,21 @@ type Service struct {
 	life    sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	view                                                        atomic.Pointer[view]
-	newest                                                      [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
-	serial                                                      atomic.Uint64                        // of the last batch sent
-	keptBytes                                                   atomic.Int64                         // of the records that all logs have in memory
-	writers                                                     atomic.Int64                         // as in room
-	due                                                         atomic.Int64                         // the clock.Instant of SetDue
-	commitTime                                                  commitTime
-	beatTime                                                    beatTime
-	congestedUntil                                              atomic.Int64 // a clock.Instant
-	admission                                                   admission
-	readAhead                                                   readAhead
-	reads                                                       stall.Guard   // of the volume, by those who can ask another replica
-	catchUpTurn, repairTurn, payloadTurn, pickTurn, ownReadTurn chan struct{} // semaphores
-	commitsHeard                                                chan struct{} // wakes runCommitNotes
+	view                                 atomic.Pointer[view]
+	newest                               [ident.MaxShards]atomic.Pointer[Log] // to have started here; it stays when closed, for Payload
+	serial                               atomic.Uint64                        // of the last batch sent
+	keptBytes                            atomic.Int64                         // of the records that all logs have in memory
+	writers                              atomic.Int64                         // as in room
+	due                                  atomic.Int64                         // the clock.Instant of SetDue
+	commitTime                           commitTime
+	beatTime                             beatTime
+	congestedUntil                       atomic.Int64 // a clock.Instant
+	admission                            admission
+	readAhead                            readAhead
+	reads                                stall.Guard   // of the volume, by those who can ask another replica
+	catchUpTurn, repairTurn, ownReadTurn chan struct{} // semaphores
+	flushTurns                           flushTurns
+	commitsHeard                         chan struct{} // wakes runCommitNotes
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders
 	replicas map[config.SegmentID]*replica
@@ -108,9 +109,8 @@ func New(o Options) (*Service, error) {
 	s := &Service{
 		options: o, volume: o.Volume, clock: o.Clock, booted: o.Clock.Now(),
 		catchUpTurn: make(chan struct{}, maxCatchUps), repairTurn: make(chan struct{}, maxRepairs),
-		payloadTurn:  make(chan struct{}, congestedFetches),
+		flushTurns:   newFlushTurns(),
 		ownReadTurn:  make(chan struct{}, ownReadsAtOnce),
-		pickTurn:     make(chan struct{}, picksForFlushes),
 		commitsHeard: make(chan struct{}, 1),
 		senders:      map[ident.Boot]*sender{},
 		peers:        map[ident.Volume]*peer{},

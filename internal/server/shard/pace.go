@@ -12,6 +12,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/server/flushpolicy"
+	"github.com/shoal-fs/shoal/internal/server/journal"
 )
 
 const (
@@ -138,7 +139,7 @@ func (o flusher) flushesAllowed() float64 {
 	_, due := o.host.pace.timeLeft()
 	var least float64
 	switch congested := o.host.Journal.Congested(); {
-	case !congested && !due || pressure > flushpolicy.HighPressure || o.overlayTooLarge():
+	case !congested && !due || o.changesWait():
 		return math.MaxInt32
 	case !congested:
 		least = 4 * dueSlots
@@ -148,6 +149,23 @@ func (o flusher) flushesAllowed() float64 {
 		least = min(dueSlots, leastSlots*math.Exp2(o.lateness()/slotsDoubleIfLate))
 	}
 	return max(least, leastSlots*math.Exp2((pressure-flushpolicy.SomePressure)/slotsDoubleEvery))
+}
+
+// changesWait reports whether the shard's writers are held back until it has flushed.
+func (o flusher) changesWait() bool {
+	return o.log.Pressure() > flushpolicy.HighPressure || o.overlayTooLarge()
+}
+
+// need says how much of the link a flush may take to fetch records from other nodes. It follows flushesAllowed, since
+// more flushes at once gain nothing while they share one fetch.
+func (o flusher) need() journal.Need {
+	switch {
+	case o.changesWait():
+		return journal.Now
+	case o.flushesAllowed() >= dueSlots:
+		return journal.Soon
+	}
+	return journal.CanWait
 }
 
 // lateness returns by what part of FlushAfter the shard's oldest data has outstayed that.

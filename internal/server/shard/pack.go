@@ -65,6 +65,9 @@ func (o flusher) flushPack(ctx context.Context, chunks []namespace.DirtyChunk, t
 		return nil, err
 	}
 	defer func() { o.host.packMemory.Release(memory) }()
+	if o.changesWait() {
+		defer o.host.Tier.GoFirst()()
+	}
 
 	var size, record int64
 	var recipes []packRecipe

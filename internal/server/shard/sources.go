@@ -272,7 +272,7 @@ func (o fetcher) fromJournals(ctx context.Context, record ident.Pos, read func(c
 	}
 	brief, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	err := read(journal.ForFlush(brief))
+	err := read(journal.ForFlush(brief, flusher{o.owner}.need))
 	if err != nil && brief.Err() != nil && ctx.Err() == nil {
 		err = fmt.Errorf("no journal has given record %d for %v: the nodes that have it are away, or their disks fail reads", record, flushTimeout)
 	}
