@@ -20,6 +20,10 @@
 **Cost.** Two pairs of mounts each truncated and wrote two files for 90 s, on three cores. The median truncation took 46 to 53 ms without the wait, and 47 with it. One of 3,369 took over 1 s without it, and five of 3,555 with it, the longest 2.0 s.
 That was not traced. By reading, a write that lands between two truncations makes the first one's revocation wait out its limit, since the write's answer waits for that revocation.
 
+**A third way.** `TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken` later failed in 7 of about 70 runs on crowded cores, some of them with a truncation of only 0.5 s.
+A trace of three showed that the revocation had given up on the lowering itself, after 250 ms. That limit is for a lowering that needs a lease on the pages, whose holder may be waiting for the revocation.
+A file without pages needs none, so the revocation now waits for it within the same half lease. Its longest wait is as before. `TestATruncationWaitsForAMountThatIsSlowToLowerItsKernelsSize` stages it.
+
 **What remains** is what [posix.md](../../docs/reference/posix.md#what-the-kernel-makes-impossible) says of faults: a writer or a third mount that stalls for over 1.5 s, or a long write whose next request fails after the truncation. A revocation that waited longer would lose its mount's leases.
 
 **Tests.** `mount.TestATruncationWaitsForAnUnansweredChangeThatItOvertakes` and `TestATruncationWaitsForASlowCallerThatItOvertakes` stage the two ways.

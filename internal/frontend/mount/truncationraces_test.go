@@ -79,3 +79,14 @@ func TestATruncationWaitsForASlowCallerThatItOvertakes(t *testing.T) {
 		return kernelsSize(t, f), time.Since(began)
 	})
 }
+
+func TestATruncationWaitsForAMountThatIsSlowToLowerItsKernelsSize(t *testing.T) {
+	a, b := twoMounts(t, mount.RulePromptPushes)
+	f, rival := b.open("frame", os.O_RDWR|os.O_CREATE), a.open("frame", os.O_WRONLY)
+	wantCutOnceBothReturn(t, func() (int64, time.Duration) {
+		must(t, rival.Truncate(100_000))
+		began := time.Now()
+		must(t, rival.Truncate(5))
+		return kernelsSize(t, f), time.Since(began)
+	})
+}
