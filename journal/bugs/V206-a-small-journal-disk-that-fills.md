@@ -19,6 +19,9 @@ A file's size was a 64th of the limit, and the limit followed the room in the fi
 
 The finder also suggested 128 smaller files. Their overhangs alone take 136 MiB, so that was not built.
 
+That fix had a flaw, which failed `TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull` in about one run of a hundred. A volume with a small journal that lacked the blocks of just one of its 128 files took that for a small disk.
+At its next start it chose larger files, could grow none on the full disk, and refused to start. Files that are enough as they are now keep their size.
+
 ## Cost
 
 The reservation may take more than half of a disk that has under 90 MiB free, or under 300 MiB with a journal of under 48 MiB. A node refuses to start with under about 32 MiB, where 13 were enough.
@@ -26,4 +29,4 @@ A node that has started on a small disk keeps its smaller files until its next s
 
 ## Test
 
-`volume.TestAVolumeOnASmallDiskGoesOnInWhatItHasReserved`.
+`volume.TestAVolumeOnASmallDiskGoesOnInWhatItHasReserved` and `TestAVolumeThatHasGivenUpSomeFilesOpensOnAFullDisk`.

@@ -74,7 +74,9 @@ func (r *reservation) needed() int { return max(fewestFiles, int(2*MinLimit/r.fi
 func (r *reservation) chooseFileSize(allowed int64, files int, held, free int64) {
 	affordable := (held+free/2)/int64(max(files, fewestFiles)) - overhang
 	r.fileSize = min(sizesFor(allowed).fileSize, max(affordable/pageSize*pageSize, leastFileSize))
-	if held+free < int64(r.needed())*r.bytes() { // The overhangs of many tiny files do not fit.
+	// The overhangs of many tiny files may not fit. But files that are enough as they are keep their size, since they could not all grow.
+	room := min(int64(files), held/r.bytes()) * r.fileSize
+	if held+free < int64(r.needed())*r.bytes() && room-sizesFor(room).reserve < MinLimit {
 		r.fileSize = leastFileSize
 	}
 }

@@ -175,6 +175,33 @@ func TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull(t *testing.T) {
 	}
 }
 
+// A volume gives up a spare now and then, and a full disk does not give its blocks back.
+func TestAVolumeThatHasGivenUpSomeFilesOpensOnAFullDisk(t *testing.T) {
+	for _, lacking := range []uint32{1, 10, 20} {
+		inMemory(t, 1, func(t *testing.T, simulated *simdisk.Disk) {
+			disk := &crowdedDisk{Disk: simulated, blocks: map[string]int64{}}
+			o := options(disk)
+			o.Limit = MinLimit
+			v, err := Open(o)
+			check(t, err)
+			check(t, v.Close())
+			disk.fillUp(true)
+			lock, err := disk.Lock()
+			check(t, err)
+			for i := range lacking {
+				check(t, disk.Remove(slotName(v.reservation.end-1-i)))
+			}
+			check(t, lock.Close())
+			v, err = Open(o)
+			check(t, err)
+			if taken, err := lap(v, 0); err != nil || taken < MinLimit/3 {
+				t.Errorf("without %d files it took %d bytes, and ended with %v", lacking, taken, err)
+			}
+			check(t, v.Close())
+		})
+	}
+}
+
 // Small records leave the overhangs unused, so the files hold least.
 func TestAVolumeOnASmallDiskGoesOnInWhatItHasReserved(t *testing.T) {
 	for _, c := range []struct{ limit, size int64 }{
