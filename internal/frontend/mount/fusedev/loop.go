@@ -24,6 +24,9 @@ const (
 	minIdleWorkers, maxIdleWorkers = 2, 5
 	// Each time that none was left waiting, one more may wait until the requests' ids have risen by spareFor.
 	spareFor = 256
+	// Go's monitor preempts a goroutine that has not yielded for 10 ms, even if it has spent them in reads (retake in runtime/proc.go).
+	// It then wakes sixty times before it calms down. So a worker yields a little sooner by itself: see journal/cost-of-an-open.md.
+	yieldEvery = 7 * time.Millisecond
 
 	trimEvery = 5 * time.Second
 
@@ -149,7 +152,7 @@ func (c *Conn) enlist(r *Request) (retire func()) {
 }
 
 func (c *Conn) work(r *Request) error {
-	for {
+	for yielded := time.Now(); ; {
 		if err := r.receive(); err != nil {
 			return err
 		}
@@ -161,6 +164,10 @@ func (c *Conn) work(r *Request) error {
 		c.watchBacklog(r.Unique)
 		c.dispatch(r)
 		r.releaseBuffer()
+		if time.Since(yielded) >= yieldEvery { // It does not count as idle yet, so no request waits for this.
+			runtime.Gosched()
+			yielded = time.Now()
+		}
 		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+spare, maxIdleWorkers) {
 			return nil
 		}
