@@ -172,6 +172,8 @@ func (m *machine) startSamba(mount string) smbclient {
 	m.mustRun(strings.Repeat(password+"\n", 2), "smbpasswd", "-c", settings, "-s", "-a", "root")
 	// smbd would take a closed standard input for the order to exit.
 	m.serve("445", "sh", "-c", `exec smbd --foreground --no-process-group --configfile "$0" </dev/zero`, settings)
+	// It listens before this child has started, and refuses its shares with NT_STATUS_NO_MEMORY until then (notify_init_sconn).
+	m.mustRun("", "sh", "-c", `until grep -qs notify-daemon "$0"; do sleep 0.1; done`, m.dir+"/samba/names.tdb")
 	return smbclient{m, settings}
 }
 
