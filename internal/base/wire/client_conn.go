@@ -33,6 +33,7 @@ type clientConn struct {
 	dialed      chan struct{} // closed once the link is established or dialFailure is set
 	dialFailure error
 	established atomic.Bool
+	lateAt      atomic.Int64              // the clock.Instant at which the server last said that a call had waited its turn
 	reassuredAt atomic.Pointer[time.Time] // when the server last said that the handshake or a call waits its turn
 
 	// These are the kernel's counts of packets at the last call of Retransmissions.
@@ -85,7 +86,7 @@ type outcome struct {
 func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *clientConn {
 	c := &clientConn{addr: addr, clock: clock, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
 	c.goroutines, c.timeout, c.onTick = goroutines, callerTimeout, c.endOverdue
-	c.stamp, c.noteStamp, c.onReassurance = c.deadline, c.noteReading, c.noteReassurance
+	c.stamp, c.noteStamp, c.onReassurance, c.onLateCall = c.deadline, c.noteReading, c.noteReassurance, c.noteLateCall
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {
 			if !call.lingers {

@@ -86,7 +86,7 @@ func AllServed(s *Server) (all []Served) {
 func SlowTurnstile(s *Server, round time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.turnstile = newTurnstile(1, func() { time.Sleep(round / mostCatchUps) })
+	s.turnstile = SimulatedTurnstile(round)
 	s.tls.GetConfigForClient = s.turnstile.awaitHandshake
 }
 

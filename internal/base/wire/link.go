@@ -26,6 +26,8 @@ type link struct {
 	onSilence func()
 	// onReassurance, if set, is called without mu when the peer says that a call waits its turn.
 	onReassurance func()
+	// onLateCall, if set, is called without mu when the peer says that its next reply is to a call that has waited its turn.
+	onLateCall func()
 	// onCrawl, if set, is called without mu when the peer says that it is receiving frames which were queued long ago.
 	onCrawl func()
 	// isBehind, if set, reports whether the frame that is arriving was queued long ago.

@@ -17,6 +17,8 @@ func (l *link) receive(handle func(header) error) error {
 		case err != nil:
 		case h.kind == framePong && h.call == queuedCall && l.onReassurance != nil:
 			l.onReassurance()
+		case h.kind == framePong && h.call == lateCall && l.onLateCall != nil:
+			l.onLateCall()
 		case h.kind == framePong:
 			if l.ponged.Store(true); h.call == behindCall && l.onCrawl != nil {
 				l.onCrawl()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/fdreserve"
 )
@@ -83,11 +84,18 @@ const (
 	firstPongAfter, pongEvery = time.Second, 2500 * time.Millisecond
 )
 
+// The reply to a call that has waited at all follows a pong with lateCall as its number, in the same write. So a client can tell
+// a busy node from a far one. A client of 0.6.0 takes it for any other pong.
+const lateCall callID = 3
+
+// queuesFor is less than it takes to declare a busy node dead.
+const queuesFor = 2 * time.Second
+
 func upTo(longest time.Duration) time.Duration { return longest - rand.N(longest/3) }
 
 // awaitTurn follows each read from a client's socket.
 func (s *socket) awaitTurn() {
-	if s.hadTurn.Swap(false) {
+	if s.waited = false; s.hadTurn.Swap(false) {
 		return
 	}
 	turn := s.turnstile.join(&s.turnstile.reads)
@@ -95,6 +103,7 @@ func (s *socket) awaitTurn() {
 		return
 	}
 	defer s.turnstile.resumed.Done()
+	s.waited = true
 	for pause := upTo(firstPongAfter); ; pause = upTo(pongEvery) {
 		select {
 		case <-turn:
@@ -113,6 +122,26 @@ func (c *clientConn) noteReassurance() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.silent = -int(pongEvery / watchTick)
+}
+
+func (c *clientConn) noteLateCall() { c.lateAt.Store(int64(c.clock.Now())) }
+
+// QueuedSince reports whether the node at addr has answered a call since an instant, after keeping it waiting behind others.
+// The time that such an answer took says nothing of the way there.
+func (c *Client) QueuedSince(addr string, since clock.Instant) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, lane := range []Lane{Control, Bulk} {
+		if conn := c.conns[endpoint{addr, lane}]; conn != nil && clock.Instant(conn.lateAt.Load()) > since {
+			return true
+		}
+	}
+	return false
+}
+
+// Queues reports whether the node at addr has just answered a call that had to wait its turn. It is then alive, and has enough to do.
+func (c *Client) Queues(addr string) bool {
+	return c.QueuedSince(addr, max(0, c.clock.Now().Add(-queuesFor)))
 }
 
 // skipReassurances reads the start of a server's first record, and calls s.reassured for whatever comes before.

@@ -62,6 +62,7 @@ type serverCall struct {
 	trace   *calltrace.Trace // nil unless the caller is a named client, which waits for an answer
 	// onReader means that the handler is running, and that the connection is not read meanwhile. conn.mu guards it.
 	onReader bool
+	waited   bool // at the turnstile
 }
 
 func newServerConn(s *Server, conn net.Conn) *serverConn {
@@ -122,6 +123,7 @@ func (c *serverConn) handleRequest(h header) (err error) {
 		return err
 	}
 	call.trace.Mark(calltrace.Receive)
+	call.waited = c.socket.waited && !call.service.lingers
 	if call.service.prompt {
 		return call.runPromptly()
 	}
@@ -210,6 +212,9 @@ func (call *serverCall) reply(body outgoing, failure *Error) {
 	c.mu.Lock()
 	call.end()
 	c.traffic.BytesOut += uint64(body.payloadSize)
+	if call.waited {
+		c.enqueue(header{kind: framePong, call: lateCall}, outgoing{})
+	}
 	switch {
 	case call.onReader:
 		c.postAndUnlock(h, body)

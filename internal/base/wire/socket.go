@@ -43,6 +43,7 @@ type socket struct {
 	unread    []byte
 	expected  int  // bytes that the peer has announced, and that are yet to be read
 	filled    bool // the last read had no room to spare
+	waited    bool // the last read waited at the turnstile
 	reads     uint64
 
 	// mu guards sealed, which the reading goroutine may add to as well: TLS answers some records by itself.

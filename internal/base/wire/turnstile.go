@@ -71,6 +71,11 @@ func NewTurnstile() (*Turnstile, error) {
 	}), nil
 }
 
+// SimulatedTurnstile returns that of one full processor, whose every round takes so long.
+func SimulatedTurnstile(round time.Duration) *Turnstile {
+	return newTurnstile(1, func() { time.Sleep(round / mostCatchUps) })
+}
+
 // newTurnstile takes a function that returns once the process has noticed all that has reached it.
 func newTurnstile(processors int, catchUp func()) *Turnstile {
 	lineOf := func(each int) line { return line{round: processors * each, room: processors * each} }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
@@ -44,6 +45,35 @@ func TestACrowdWaitsItsTurnAndHoldsUpNoNode(t *testing.T) {
 		}
 		if time.Sleep(30 * round); served.Load() != crowd || f.node.Server.ClientsGreeted() != crowd {
 			t.Errorf("%d of %d have been served, after %d handshakes", served.Load(), crowd, f.node.Server.ClientsGreeted())
+		}
+		f.node.Close()
+		time.Sleep(2 * round) // for the turnstile to come to rest
+	})
+}
+
+func TestAClientLearnsWhichAnswersHaveWaitedTheirTurn(t *testing.T) {
+	simulate(t, func(f *fixture) {
+		const round = 100 * time.Millisecond // This is too short for a reassurance.
+		wire.SlowTurnstile(f.node.Server, round)
+		client, quick, late := f.Client("worker", creds.Client), 0, 0
+		client.Connect(f.Context(), f.node.Addr, wire.Control)
+		time.Sleep(time.Second)
+		for range 200 {
+			asked := clock.Virtual{}.Now()
+			if err := f.echo(client); err != nil {
+				t.Fatal(err)
+			}
+			switch took := (clock.Virtual{}).Now().Sub(asked); {
+			case client.QueuedSince(f.node.Addr, asked):
+				late++
+			case took < 10*time.Millisecond:
+				quick++
+			default:
+				t.Errorf("an answer took %v, and did not say why", took)
+			}
+		}
+		if late == 0 || quick < 10*late {
+			t.Errorf("%d answers were quick, and %d had waited", quick, late)
 		}
 		f.node.Close()
 		time.Sleep(2 * round) // for the turnstile to come to rest

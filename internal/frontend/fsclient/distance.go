@@ -19,7 +19,7 @@ const (
 )
 
 // distance knows how far the cluster is. It goes by the quickest answer, so that a busy cluster is not taken for a far one,
-// and then asked for even more.
+// and then asked for even more. A client that starts in a crowd gets no quick one, so it passes over those that have queued.
 type distance struct {
 	far    atomic.Int64 // the round trip, or zero for a near client
 	pinged atomic.Bool
@@ -37,15 +37,23 @@ func (d *distance) isFar() bool { return d.roundTrip() > 0 }
 
 // timeAnswer follows a call. If the first was slow, pings decide soon whether the client is far.
 func (c *Client) timeAnswer(addr string, asked clock.Instant) {
-	if !c.distance.note(asked, c.clock.Now()) || c.distance.pinged.Swap(true) {
+	if !c.noteAnswer(addr, asked) || c.distance.pinged.Swap(true) {
 		return
 	}
 	c.spawn(func() {
 		for undecided := true; undecided; {
 			asked := c.clock.Now()
-			undecided = c.chunks.Ping(c.life, addr) == nil && c.distance.note(asked, c.clock.Now())
+			undecided = c.chunks.Ping(c.life, addr) == nil && c.noteAnswer(addr, asked)
 		}
 	})
+}
+
+func (c *Client) noteAnswer(addr string, asked clock.Instant) (undecided bool) {
+	now := c.clock.Now()
+	if now.Sub(asked) >= leastFar && (c.wire.QueuedSince(addr, asked) || c.wire.Crowded(addr)) {
+		return false
+	}
+	return c.distance.note(asked, now)
 }
 
 // note reports whether all answers have been slow, and are still too few.

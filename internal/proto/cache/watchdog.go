@@ -101,6 +101,9 @@ func (w *watchdog) inService(addr string) bool {
 }
 
 func (w *watchdog) silent(ctx context.Context, addr string, timeout time.Duration) bool {
+	if w.client.Crowded(addr) { // It is alive, and a ping would only add to its queue.
+		return false
+	}
 	w.mu.Lock()
 	node := w.node(addr)
 	ping := w.startPing(addr, node)

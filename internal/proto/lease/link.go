@@ -212,7 +212,8 @@ var errNotRelayed = wire.Errorf(wire.Unreachable, "no contact has passed the hea
 // the circle, nor a wait behind a crowd, which a relay's batch goes round.
 func (l *link) mayAsk() bool {
 	h := l.holder
-	return h.direct.Tokens() >= 1 && h.hasTurn() && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) && !h.Client.Crowded(l.addr)
+	return h.direct.Tokens() >= 1 && h.hasTurn() && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) &&
+		!h.Client.Crowded(l.addr) && !h.Client.Queues(l.addr)
 }
 
 // send returns the reply to a heartbeat, and a moment before the node got it.
@@ -258,7 +259,7 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 	if len(h.links) >= relayFrom && (shortest >= leastRelayedLease || !l.mayAsk()) {
 		return h.nextBeat(now).Sub(now), true
 	}
-	return max(shortest/3, minRenewGap), false
+	return max(shortest/3, h.leastGap()), false
 }
 
 // heartbeat returns the next request, or nil if the link has gone idle.

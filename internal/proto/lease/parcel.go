@@ -44,7 +44,19 @@ func (h *Holder) nextBeat(after clock.Instant) clock.Instant {
 
 // hasTurn reports whether the holder is among those that may now go round their relays.
 func (h *Holder) hasTurn() bool {
-	return h.Crowd == nil || h.beat(h.Clock.Now())/uint64(heartbeatBatchEvery)%uint64(1+h.Crowd()/holdersInTurn) == 0
+	return h.beat(h.Clock.Now())/uint64(heartbeatBatchEvery)%uint64(1+h.crowd()/holdersInTurn) == 0
+}
+
+// leastGap keeps a crowd from sending a node more heartbeats because its leases have grown short.
+func (h *Holder) leastGap() time.Duration {
+	return min(max(minRenewGap, heartbeatBatchEvery*time.Duration(h.crowd())/(4*holdersInTurn)), heartbeatBatchEvery)
+}
+
+func (h *Holder) crowd() int {
+	if h.Crowd == nil {
+		return 0
+	}
+	return h.Crowd()
 }
 
 // post adds a heartbeat to the next parcel.

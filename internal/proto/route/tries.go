@@ -110,7 +110,8 @@ func (t *tries) age() {
 	t.mu.Lock()
 	for try := range t.all {
 		try.age++
-		if try.age%hungAge == 0 && try.age < patientAge && !t.router.client.Crowded(try.addr) || try.age%patientRefresh == 0 {
+		hung := try.age%hungAge == 0 && try.age < patientAge && !t.router.client.Crowded(try.addr) || try.age%patientRefresh == 0
+		if hung && !t.router.client.Queues(try.addr) {
 			t.router.Refresh()
 		}
 	}

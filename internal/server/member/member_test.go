@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/proto/config"
@@ -174,6 +175,46 @@ func TestShortSilenceIsForgiven(t *testing.T) {
 			r.Errorf("%d epochs were written, with %v down", len(epochs), everDown(epochs))
 		}
 	})
+}
+
+func (r *rig) makeBusy() {
+	for _, p := range r.running {
+		p.work.queued.Store(true)
+	}
+	time.Sleep(time.Second)
+}
+
+func TestABusyNodeIsNotTakenForDeadWithinALeaseTerm(t *testing.T) {
+	simulate(t, 6, 12, func(r *rig) {
+		r.makeBusy()
+		began := time.Now()
+		for i := range 6 {
+			r.net.Pause(name(i))
+			time.Sleep(clock.LeaseTerm - 200*time.Millisecond)
+			r.net.Resume(name(i))
+			time.Sleep(3 * time.Second)
+		}
+		if down := everDown(r.since(began)); len(down) > 0 {
+			r.Errorf("%v were declared down", down)
+		}
+	})
+}
+
+func TestABusyNodeThatStaysSilentIsStillReplaced(t *testing.T) {
+	for i := range 6 {
+		t.Run(name(i), func(t *testing.T) {
+			simulate(t, 6, 12, func(r *rig) {
+				r.makeBusy()
+				began := time.Now()
+				r.net.Pause(name(i))
+				defer r.net.Resume(name(i))
+				time.Sleep(2500*time.Millisecond + planner.BusyPatience)
+				if _, takeovers := declared(r.since(began)); takeovers != 2 {
+					r.Errorf("%d takeovers for %s", takeovers, name(i))
+				}
+			})
+		})
+	}
 }
 
 func TestAllWatchersDie(t *testing.T) {

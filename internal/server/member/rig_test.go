@@ -31,6 +31,7 @@ type idleWork struct {
 	boot        ident.Boot
 	revocations atomic.Uint64
 	flushes     atomic.Int32
+	queued      atomic.Bool
 	stopTakes   time.Duration
 
 	mu      sync.Mutex
@@ -59,6 +60,7 @@ func (w *idleWork) Report() planner.Report {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	report := planner.Report{Counters: config.Counters{Revocations: w.revocations.Load()}, Unheard: w.unheard}
+	report.Clients.Queued = w.queued.Load()
 	for id, since := range w.seats {
 		report.Shards = append(report.Shards, planner.ShardStatus{
 			Shard: id.Shard, Epoch: id.Epoch, Serving: time.Since(since) >= startDelay && !w.stopped[id], Failed: w.stopped[id] && w.resumed,

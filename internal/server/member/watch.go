@@ -33,6 +33,9 @@ const (
 	// given nothing and loses nothing.
 	suspectTicks = 4
 	deadTicks    = 7
+	// A node at which clients queue has busyTicks, unless its process is known to have ended. Its shards would go to
+	// nodes that are as busy, and its clients would all ask those for what they had cached.
+	busyTicks = deadTicks + int(planner.BusyPatience/tick)
 	// After relayTicks, a watcher asks the others for a node's report. If one of them hears the node, only a link is down,
 	// and the planner can choose which end to do without.
 	relayTicks = 3
@@ -104,6 +107,13 @@ type peer struct {
 }
 
 func (p *peer) alive() bool { return p.heard && p.missed < suspectTicks }
+
+func (p *peer) dead() bool {
+	if p.last.Report.Clients.Queued && !p.ended {
+		return p.missed >= busyTicks
+	}
+	return p.missed >= deadTicks
+}
 
 func (m *Member) watchLoop() {
 	ticker := m.o.Clock.Grid().NewTicker(tick)
@@ -391,7 +401,7 @@ func (m *Member) view() (stored config.Stored, view planner.View, planning bool)
 		p := m.peer(n.Boot)
 		if report := p.last.Report; p.alive() {
 			view.Alive = append(view.Alive, &report)
-		} else if p.missed >= deadTicks && m.watch.grace == 0 {
+		} else if p.dead() && m.watch.grace == 0 {
 			view.Dead = append(view.Dead, n.Boot)
 		}
 	}

@@ -21,6 +21,9 @@ const (
 	shunnedTimeout = 2 * time.Second
 )
 
+// BusyPatience is how much longer a node at which clients queue may be silent, to all or to one other.
+const BusyPatience = 1750 * time.Millisecond
+
 // BucketTimeout is how long the bucket must fail a node while it answers the planner, to cost the node its place. That is
 // longer than a node takes to notice that an outage is over.
 const BucketTimeout = 10 * time.Second
@@ -36,6 +39,9 @@ func (p *plan) findCuts() {
 		}
 		for _, silence := range n.report.Unheard {
 			if other := p.byBoot[silence.Boot]; other.alive() && other != n {
+				if n.report.Clients.Queued || other.report.Clients.Queued {
+					silence.For -= min(silence.For, BusyPatience)
+				}
 				n.noteCut(other, silence.For)
 				other.noteCut(n, silence.For)
 			}

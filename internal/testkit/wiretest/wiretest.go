@@ -71,13 +71,19 @@ type Node struct {
 // Node.Close or Net.Crash, the name may be used again.
 func (c *Cluster) Node(name string) *Node {
 	c.t.Helper()
+	return c.NodeBehind(name, nil)
+}
+
+// NodeBehind is Node with a turnstile for its clients.
+func (c *Cluster) NodeBehind(name string, turnstile *wire.Turnstile) *Node {
+	c.t.Helper()
 	network, credential := c.Net.Host(name), c.Credential(name, creds.Node)
 	n := &Node{Name: name, Addr: Addr(name), Serial: credential.Identity().Serial, served: make(chan struct{})}
 	listener, err := network.Listen(n.Addr)
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n.Server = wire.NewServer(wire.ServerOptions{Credential: credential, Log: slog.New(slog.DiscardHandler)})
+	n.Server = wire.NewServer(wire.ServerOptions{Credential: credential, Turnstile: turnstile, Log: slog.New(slog.DiscardHandler)})
 	n.Peers = wire.NewClient(wire.ClientOptions{Network: network, Credential: credential, Self: n.Server, SelfAddr: n.Addr})
 	go func() {
 		defer close(n.served)
