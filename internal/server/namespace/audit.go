@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 
@@ -14,35 +15,50 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
 
-// Auditor checks that the keys of one shard at one moment agree with each other. It takes them all in order, and keeps
-// about 100 bytes for each file.
+// Auditor checks that the keys of one shard at one moment agree with each other. Give it all keys in order, with Take, and
+// then call EachSpan and Finish.
 type Auditor struct {
-	// Bases lists the chunks in each pack.
-	Bases map[chunk.Object][]Placement
+	// TableBytes bounds what it keeps for files, and ReportBytes the report's names and claims. Set them before the first key.
+	TableBytes, ReportBytes int64
 	// Unflushed has the files whose bytes are only in each record.
 	Unflushed map[ident.Pos][]ident.Ino
+	span
 
-	shard    ident.Shard
-	report   *audit.ShardReport
-	findings []audit.Finding // disagreements, which mean nothing if keys are missing
-	watched  map[ident.Pos][]ident.Ino
+	shard     ident.Shard
+	report    *audit.ShardReport
+	reported  int64 // counts against ReportBytes
+	tooLarge  bool
+	findings  findings // disagreements, which mean nothing if keys are missing
+	watched   map[ident.Pos][]ident.Ino
+	surveying bool
+	weights   weights
+	lastDir   ident.Ino // of the last entry
 
-	// These wait for their inodes, in order.
-	contents []contents
-	children []children
-	local    []localEntry // the entries that are not among the report's names; sorted at the first inode
-
-	inodes   []ident.Ino
-	unlinked map[ident.Ino]bool   // until their place in the queue is seen
 	dirty    map[string]ident.Ino // by the key of the newest patch, until that is seen
 	sparse   map[string]bool      // until seen
 	packs    map[chunk.Object]packUse
+	placed   map[chunk.Object]placedBytes
 	counted  Summary
 	summary  Summary
-	layers   map[Address]ownLayers       // until they have been seen
 	heirs    map[ident.Ino]ident.Project // of the files that have left one project, and are about to join another
+	projects map[ident.Ino]ident.Project // of the folders that are in one, and have a name
 	shared   sharingAudit
 	tally    tally
+}
+
+// placedBytes is what the spans have found in a pack, and one of the files that have them.
+type placedBytes struct {
+	ino  ident.Ino
+	live int64
+}
+
+// findings keeps one more than a report lists.
+type findings []audit.Finding
+
+func (f *findings) add(ino ident.Ino, format string, args ...any) {
+	if len(*f) <= audit.MaxFindings {
+		*f = append(*f, audit.Finding{Ino: ino, What: fmt.Sprintf(format, args...)})
+	}
 }
 
 type localEntry struct {
@@ -70,19 +86,22 @@ type children struct {
 // NewAuditor starts an audit that fills in report. Touched will answer for the records at watched.
 func NewAuditor(shard ident.Shard, report *audit.ShardReport, watched []ident.Pos) *Auditor {
 	a := &Auditor{
-		Bases: map[chunk.Object][]Placement{}, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{},
-		unlinked: map[ident.Ino]bool{}, dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{},
-		layers: map[Address]ownLayers{}, shared: newSharingAudit(), heirs: map[ident.Ino]ident.Project{}, Unflushed: map[ident.Pos][]ident.Ino{},
+		TableBytes: math.MaxInt64, ReportBytes: math.MaxInt64, shard: shard, report: report, watched: map[ident.Pos][]ident.Ino{}, surveying: true,
+		dirty: map[string]ident.Ino{}, sparse: map[string]bool{}, packs: map[chunk.Object]packUse{}, placed: map[chunk.Object]placedBytes{},
+		shared: sharingAudit{patches: map[string]bool{}}, heirs: map[ident.Ino]ident.Project{}, Unflushed: map[ident.Pos][]ident.Ino{},
+		projects: map[ident.Ino]ident.Project{},
 	}
+	a.beginSpan(0, lastIno)
 	for _, pos := range watched {
 		a.watched[pos] = nil
 	}
 	return a
 }
 
+// wrong notes a disagreement that needs no span. A further pass would only repeat it.
 func (a *Auditor) wrong(ino ident.Ino, format string, args ...any) {
-	if len(a.findings) <= audit.MaxFindings {
-		a.findings = append(a.findings, audit.Finding{Ino: ino, What: fmt.Sprintf(format, args...)})
+	if a.surveying {
+		a.findings.add(ino, format, args...)
 	}
 }
 
@@ -138,8 +157,11 @@ func (a *Auditor) Take(key string, raw []byte) {
 		a.counted.Publications++
 	case classOrphan:
 		ino := ident.Ino(number(key, 1))
-		if a.counted.Orphans++; !a.unlinked[ino] {
-			a.wrong(ino, "it is queued to be purged, but is missing or has a link")
+		if a.surveying {
+			a.counted.Orphans++
+		}
+		if a.keeps(ino, 0) && !a.unlinked[ino] {
+			a.disagreements.add(ino, "it is queued to be purged, but is missing or has a link")
 		}
 		delete(a.unlinked, ino)
 	case classPatch:
@@ -169,43 +191,51 @@ func (a *Auditor) Take(key string, raw []byte) {
 	case classSummary:
 		withValue(a, key, raw, func(_ string, s Summary) { a.summary = s })
 	case classXattrs:
-		if _, found := slices.BinarySearch(a.inodes, ident.Ino(number(key, 0))); !found {
-			a.wrong(ident.Ino(number(key, 0)), "it has extended attributes but no inode")
+		ino := ident.Ino(number(key, 0))
+		if _, found := slices.BinarySearch(a.inodes, ino); !found && a.keeps(ino, 0) {
+			a.disagreements.add(ino, "it has extended attributes but no inode")
 		}
 	}
 }
 
 func (a *Auditor) chunk(key string, c chunkState) {
 	ino, index := ident.Ino(number(key, 0)), number(key, 1)
+	if a.surveying && c.needs(c.Version) {
+		a.dirty[patchKey(c.Version, index)] = ino
+	}
+	a.use(ino, index, &c, nil)
+	own := int(c.Layers) - len(c.Shared)
+	if !a.keeps(ino, fileWeight+baseWeight+int64(min(own, 1))*mappedWeight) {
+		return
+	}
 	if len(a.contents) == 0 || a.contents[len(a.contents)-1].ino != ino {
 		a.contents = append(a.contents, contents{ino: ino})
 	}
 	file := &a.contents[len(a.contents)-1]
 	file.allocated, file.end = file.allocated+uint64(c.Length), index*chunk.Size+uint64(c.Length)
 	file.newest = max(file.newest, c.Version)
-	a.shared.use(ino, index, &c, nil)
 	if c.Base != (chunk.Location{}) && c.Origin == 0 {
 		a.Bases[c.Base.Pack] = append(a.Bases[c.Base.Pack], Placement{chunk.Name{Ino: ino, Index: index, Version: c.BaseVersion}, c.Base})
 	}
-	if own := int(c.Layers) - len(c.Shared); own != 0 {
+	if own != 0 {
 		a.layers[Address{ino, index}] = ownLayers{own, c.firstOwnLayer()}
-	}
-	if c.needs(c.Version) {
-		a.dirty[patchKey(c.Version, index)] = ino
 	}
 }
 
 func (a *Auditor) layer(key string, l Layer) {
 	name := chunk.Name{Ino: ident.Ino(number(key, 0)), Index: number(key, 1), Version: l.Version}
+	if !a.keeps(name.Ino, mappedWeight) {
+		return
+	}
 	at := Address{name.Ino, name.Index}
 	own, awaited := a.layers[at]
 	if !awaited || l.Version < own.first {
-		a.shared.layers[name.Layer()] = lostIn(name, &l)
+		a.sharedLayers[name.Layer()] = lostIn(name, &l)
 		return
 	}
 	a.Bases[l.Location.Pack] = append(a.Bases[l.Location.Pack], Placement{name.Layer(), l.Location})
 	if lost := lostIn(name, &l); lost != "" {
-		a.report.Add(audit.Finding{Ino: name.Ino, What: lost})
+		a.losses.add(name.Ino, "%s", lost)
 	}
 	if a.layers[at] = (ownLayers{own.count - 1, own.first}); own.count == 1 {
 		delete(a.layers, at)
@@ -222,53 +252,86 @@ func lostIn(name chunk.Name, l *Layer) string {
 }
 
 func (a *Auditor) entry(key string, entry fsop.Entry) {
-	dir := ident.Ino(number(key, 0))
-	if len(a.children) == 0 || a.children[len(a.children)-1].dir != dir {
-		a.children = append(a.children, children{dir: dir})
+	dir, weight := ident.Ino(number(key, 0)), int64(0)
+	if dir != a.lastDir {
+		a.lastDir, weight = dir, entryWeight
 	}
-	if rowKey(key) != entryKey(dir, entryName(key)) {
+	if a.keeps(dir, weight) {
+		if len(a.children) == 0 || a.children[len(a.children)-1].dir != dir {
+			a.children = append(a.children, children{dir: dir})
+		}
+		if entry.Type == syscall.S_IFDIR {
+			a.children[len(a.children)-1].subdirs++
+		}
+	}
+	if a.surveying && rowKey(key) != entryKey(dir, entryName(key)) {
 		a.wrong(dir, "its entry %q is filed where no look-up finds it", entryName(key))
 	}
-	if entry.Type == syscall.S_IFDIR {
-		a.children[len(a.children)-1].subdirs++
-	}
-	if entry.Type == syscall.S_IFDIR || entry.Ino.Shard() != a.shard {
+	if entry.Type != syscall.S_IFDIR && entry.Ino.Shard() == a.shard {
+		if a.keeps(entry.Ino, entryWeight) {
+			a.local = append(a.local, localEntry{entry, dir})
+		}
+	} else if a.surveying && a.reports(len(entryName(key))) {
 		a.report.Names = append(a.report.Names, nameOf(key, entry))
-	} else {
-		a.local = append(a.local, localEntry{entry, dir})
+	}
+}
+
+func (a *Auditor) claim(claim audit.Claim) {
+	if a.reports(0) {
+		a.report.Claims = append(a.report.Claims, claim)
 	}
 }
 
 // passMissing deals with all that waits for an inode before ino, which does not exist.
 func (a *Auditor) passMissing(ino ident.Ino) {
 	for ; len(a.contents) > 0 && a.contents[0].ino < ino; a.contents = a.contents[1:] {
-		a.wrong(a.contents[0].ino, "it has data but no inode")
+		a.disagreements.add(a.contents[0].ino, "it has data but no inode")
 	}
 	for ; len(a.children) > 0 && a.children[0].dir < ino; a.children = a.children[1:] {
-		a.wrong(a.children[0].dir, "it has entries but no inode")
+		a.disagreements.add(a.children[0].dir, "it has entries but no inode")
 	}
 	for ; len(a.local) > 0 && a.local[0].Ino < ino; a.local = a.local[1:] {
-		a.report.Claims = append(a.report.Claims, audit.Claim{Entry: a.local[0].Entry, Names: -1})
+		a.claim(audit.Claim{Entry: a.local[0].Entry, Names: -1})
 	}
 }
 
-func (a *Auditor) inode(key string, node inode) {
-	ino := ident.Ino(number(key, 0))
-	if len(a.inodes) == 0 {
-		slices.SortFunc(a.local, func(x, y localEntry) int { return cmp.Compare(x.Ino, y.Ino) })
-	}
-	a.inodes = append(a.inodes, ino)
-	a.passMissing(ino)
-	a.tally.add(&node)
+// surveyInode counts an inode, which is in a project or in none, and checks what needs no other key.
+func (a *Auditor) surveyInode(ino ident.Ino, node *inode, in ident.Project) {
+	a.tally.add(node)
 	a.touch(node.Version, ino)
 	a.touch(ident.Pos(ino/ident.MaxShards-1), ino)
 	if node.Ino != ino || ino.Shard() != a.shard {
 		a.wrong(ino, "shard %d holds inode %d in its place", a.shard, node.Ino)
 	}
-	if node.Nlink == 0 {
-		a.unlinked[ino] = true
-	} else if node.isUndone() {
+	if node.Nlink != 0 && node.isUndone() {
 		a.report.Add(audit.Finding{Ino: ino, What: "a salvage found some of its writes lost: write it again, or accept it as it is with `touch`"})
+	}
+	if !node.IsDir() {
+		a.report.Files++
+	} else if a.report.Directories++; in != 0 && NamesDue(&node.Attr) != 0 && a.reports(0) {
+		a.projects[ino] = in
+	}
+}
+
+func (a *Auditor) inode(key string, node inode) {
+	ino, weight := ident.Ino(number(key, 0)), int64(inodeWeight)
+	in := cmp.Or(node.Project, a.heirs[ino])
+	if a.surveying {
+		a.surveyInode(ino, &node, in)
+	}
+	untagged := in == 0 && len(a.tally.projects) > 0
+	if node.Nlink == 0 || untagged {
+		weight += entryWeight * int64(max(node.Nlink, 1))
+	}
+	if !a.keeps(ino, weight) {
+		return
+	}
+	if len(a.inodes) == 0 {
+		slices.SortFunc(a.local, func(x, y localEntry) int { return cmp.Compare(x.Ino, y.Ino) })
+	}
+	a.inodes = append(a.inodes, ino)
+	if a.passMissing(ino); node.Nlink == 0 {
+		a.unlinked[ino] = true
 	}
 
 	var file contents
@@ -276,34 +339,32 @@ func (a *Auditor) inode(key string, node inode) {
 		file, a.contents = a.contents[0], a.contents[1:]
 	}
 	if file.allocated != node.Allocated || file.end > max(node.Size, node.Leftovers.End*chunk.Size) {
-		a.wrong(ino, "its chunks hold %d bytes and end at %d, but its inode says %d and %d", file.allocated, file.end, node.Allocated, node.Size)
+		a.disagreements.add(ino, "its chunks hold %d bytes and end at %d, but its inode says %d and %d", file.allocated, file.end, node.Allocated, node.Size)
 	}
 	if node.hasChangedSinceFixed(file) {
-		a.wrong(ino, "it has been written since it became immutable, so workers may read older bytes: publish a copy")
+		a.disagreements.add(ino, "it has been written since it became immutable, so workers may read older bytes: publish a copy")
 	}
 	var dir children
 	if len(a.children) > 0 && a.children[0].dir == ino {
 		if dir, a.children = a.children[0], a.children[1:]; !node.IsDir() || node.Nlink == 0 {
-			a.wrong(ino, "it has entries, but has been removed or is no directory")
+			a.disagreements.add(ino, "it has entries, but has been removed or is no directory")
 		}
 	}
-	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent, Project: cmp.Or(node.Project, a.heirs[ino])}
+	claim := audit.Claim{Entry: fsop.Entry{Ino: ino, Type: node.Type()}, Names: NamesDue(&node.Attr), Parent: node.Parent, Project: in}
 	claim.Publishes, claim.Linked = node.Fixed&fsop.WhenReadOnly != 0, !node.IsDir() && node.Nlink > 1
-	if !node.IsDir() {
-		a.report.Files++
-	} else if a.report.Directories++; node.Nlink != 0 && node.Nlink != 2+dir.subdirs {
-		a.wrong(ino, "its link count is %d, but it has %d subdirectories", node.Nlink, dir.subdirs)
+	if node.IsDir() && node.Nlink != 0 && node.Nlink != 2+dir.subdirs {
+		a.disagreements.add(ino, "its link count is %d, but it has %d subdirectories", node.Nlink, dir.subdirs)
 	}
 	for ; len(a.local) > 0 && a.local[0].Ino == ino; a.local = a.local[1:] {
-		if claim.Project == 0 && len(a.tally.projects) > 0 {
-			a.tally.untagged = append(a.tally.untagged, a.local[0])
+		if untagged {
+			a.untagged = append(a.untagged, a.local[0])
 		}
 		if claim.Names--; a.local[0].Type != node.Type() {
-			a.wrong(ino, "an entry gives it the type %o, but its inode has %o", a.local[0].Type, node.Type())
+			a.disagreements.add(ino, "an entry gives it the type %o, but its inode has %o", a.local[0].Type, node.Type())
 		}
 	}
 	if claim.Names != 0 {
-		a.report.Claims = append(a.report.Claims, claim)
+		a.claim(claim)
 	}
 }
 
@@ -319,39 +380,27 @@ func (a *Auditor) pack(key string, use packUse) {
 
 // Finish completes the report. Unless the auditor has had every key, it leaves out the disagreements.
 func (a *Auditor) Finish(hadEveryKey bool) {
-	a.passMissing(^ident.Ino(0))
-	for _, ino := range slices.Sorted(maps.Keys(a.unlinked)) {
-		a.wrong(ino, "it has no link, but is not queued to be purged")
-	}
 	for _, ino := range slices.Sorted(maps.Values(a.dirty)) {
-		a.wrong(ino, "the description of a write to it is missing")
-	}
-	for at := range a.layers {
-		a.wrong(at.Ino, "its chunk %d does not have the layers that it counts", at.Index)
+		a.findings.add(ino, "the description of a write to it is missing")
 	}
 	a.finishSharing()
 	if len(a.sparse) > 0 {
-		a.wrong(0, "%d sparse packs are not queued for compaction", len(a.sparse))
+		a.findings.add(0, "%d sparse packs are not queued for compaction", len(a.sparse))
 	}
-	for pack, bases := range a.Bases {
-		live := int64(0)
-		for _, base := range bases {
-			live += int64(base.Location.Length)
-		}
-		if use := a.packs[pack]; use.Live != live || use.Stored < live {
-			a.wrong(bases[0].Name.Ino, "its pack %+v has %d live bytes, but counts %d of %d", pack, live, use.Live, use.Stored)
+	for pack, found := range a.placed {
+		if use := a.packs[pack]; use.Live != found.live || use.Stored < found.live {
+			a.findings.add(found.ino, "its pack %+v has %d live bytes, but counts %d of %d", pack, found.live, use.Live, use.Stored)
 		}
 		delete(a.packs, pack)
 	}
 	if len(a.packs) > 0 {
-		a.wrong(0, "%d packs are kept that no chunk is in", len(a.packs))
+		a.findings.add(0, "%d packs are kept that no chunk is in", len(a.packs))
 	}
 	a.checkUsage()
-	a.checkTags()
 	c, s := a.counted, a.summary
 	if c.Patches != s.Patches || c.DirtyBytes != s.DirtyBytes || c.Orphans != s.Orphans || c.LockedInodes != s.LockedInodes || c.Tagging != s.Tagging || c.Events != s.Events ||
 		c.PackedBytes != s.PackedBytes || c.LiveBytes != s.LiveBytes || c.SilentBytes != s.SilentBytes || c.Publications != s.Publications || c.Claims != s.Claims {
-		a.wrong(0, "its summary is %+v, but its keys add up to %+v", s, c)
+		a.findings.add(0, "its summary is %+v, but its keys add up to %+v", s, c)
 	}
 	a.report.LiveBytes = c.LiveBytes
 	for i := 0; hadEveryKey && i < len(a.findings); i++ {
@@ -359,15 +408,14 @@ func (a *Auditor) Finish(hadEveryKey bool) {
 	}
 }
 
-// Described returns the inodes that may have a key from first to last, as far as the auditor knows them. Call it after
-// Finish.
+// Described returns the span's inodes that may have a key from first to last, as far as the auditor knows them.
 func (a *Auditor) Described(first, last string) (inos []ident.Ino) {
 	within := func(class byte, ino ident.Ino) bool {
 		return key(class, uint64(ino)) <= last && first < key(class, uint64(ino)+1)
 	}
 	dirs := map[ident.Ino]bool{ident.Root: true}
 	known := slices.Clone(a.inodes)
-	for _, claim := range a.report.Claims {
+	for _, claim := range a.report.Claims[a.firstClaim:] {
 		known, dirs[claim.Ino] = append(known, claim.Ino), claim.Type == syscall.S_IFDIR
 	}
 	slices.Sort(known)

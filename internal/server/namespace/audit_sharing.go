@@ -7,17 +7,15 @@ import (
 	"strings"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
-	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
 // sharingAudit is an Auditor's count of marks, past rows and pieces.
 type sharingAudit struct {
 	marks   []Mark
-	patches map[string]bool           // It is kept only if there are marks.
-	users   map[chunk.Name]*pieceUses // It has each piece that a chunk names.
-	layers  map[chunk.Name]string     // It has the rows that are no chunk's own, with what they have lost, until their pieces are seen.
-	indexed uint64                    // It is zero if the past rows and the change index have the same keys.
+	patches map[string]bool // It is kept only if there are marks.
+	used    bool            // It is set if any chunk names a piece.
+	indexed uint64          // It is zero if the past rows and the change index have the same keys.
 }
 
 type pieceUses struct {
@@ -33,10 +31,6 @@ type PastUser struct {
 	First, Last ident.Epoch
 }
 
-func newSharingAudit() sharingAudit {
-	return sharingAudit{patches: map[string]bool{}, users: map[chunk.Name]*pieceUses{}, layers: map[chunk.Name]string{}}
-}
-
 func hashOf(key string) uint64 {
 	h := fnv.New64a()
 	h.Write([]byte(key))
@@ -50,12 +44,15 @@ func (s *sharingAudit) notePatch(key string) {
 }
 
 // use counts a chunk's pieces. The chunk is a live one, unless past is set.
-func (s *sharingAudit) use(file ident.Ino, index uint64, c *chunkState, past *PastUser) {
+func (a *Auditor) use(file ident.Ino, index uint64, c *chunkState, past *PastUser) {
 	for _, name := range c.pieces(index) {
-		uses := s.users[name]
+		if a.shared.used = true; !a.keeps(name.Ino, useWeight) {
+			continue
+		}
+		uses := a.users[name]
 		if uses == nil {
 			uses = &pieceUses{}
-			s.users[name] = uses
+			a.users[name] = uses
 		}
 		if uses.count++; past == nil {
 			uses.files = append(uses.files, file)
@@ -67,7 +64,7 @@ func (s *sharingAudit) use(file ident.Ino, index uint64, c *chunkState, past *Pa
 
 // Users returns the live files that have bytes in one of the Bases. There are none if only snapshots need it.
 func (a *Auditor) Users(name chunk.Name) []ident.Ino {
-	if uses := a.shared.users[name]; uses != nil {
+	if uses := a.users[name]; uses != nil {
 		return uses.files
 	}
 	return []ident.Ino{name.Ino}
@@ -75,7 +72,7 @@ func (a *Auditor) Users(name chunk.Name) []ident.Ino {
 
 // PastUsers returns the old versions of files that have bytes in one of the Bases.
 func (a *Auditor) PastUsers(name chunk.Name) []PastUser {
-	if uses := a.shared.users[name]; uses != nil {
+	if uses := a.users[name]; uses != nil {
 		return uses.past
 	}
 	return nil
@@ -94,8 +91,10 @@ func (a *Auditor) mark(_ string, m Mark) {
 func (a *Auditor) pastRow(key string, raw []byte) {
 	r, s := parsePastKey(key), &a.shared
 	ino := ident.Ino(number(r.row, 0))
-	s.indexed ^= hashOf(r.key())
-	a.report.PastRows++
+	if a.surveying {
+		s.indexed ^= hashOf(r.key())
+		a.report.PastRows++
+	}
 	written, err := stampOf(r.row, raw)
 	if err != nil {
 		a.wrong(ino, "%v", err)
@@ -114,7 +113,7 @@ func (a *Auditor) pastRow(key string, raw []byte) {
 		}
 	}
 	withValue(a, r.row, raw, func(row string, c chunkState) {
-		if s.use(ino, number(row, 1), &c, user); c.needs(c.Version) && !s.patches[patchKey(c.Version, number(row, 1))] {
+		if a.use(ino, number(row, 1), &c, user); c.needs(c.Version) && !s.patches[patchKey(c.Version, number(row, 1))] {
 			a.wrong(ino, "the description of a write to it is missing from a snapshot")
 		}
 	})
@@ -122,38 +121,45 @@ func (a *Auditor) pastRow(key string, raw []byte) {
 
 func (a *Auditor) piece(key string, p piece) {
 	name := nameIn(key)
+	if !a.keeps(name.Ino, pieceWeight+baseWeight) {
+		return
+	}
 	a.Bases[p.Location.Pack] = append(a.Bases[p.Location.Pack], Placement{name, p.Location})
-	uses := a.shared.users[name]
+	uses := a.users[name]
 	if uses == nil {
 		uses = &pieceUses{}
 	}
 	if uses.found = true; uses.count != p.Users {
-		a.wrong(name.Ino, "%v counts %d users, but has %d", name, p.Users, uses.count)
+		a.disagreements.add(name.Ino, "%v counts %d users, but has %d", name, p.Users, uses.count)
 	}
-	lost, described := a.shared.layers[name]
-	if delete(a.shared.layers, name); name.IsLayer() && !described {
-		a.wrong(name.Ino, "the extents of %v are missing", name)
+	lost, described := a.sharedLayers[name]
+	if delete(a.sharedLayers, name); name.IsLayer() && !described {
+		a.disagreements.add(name.Ino, "the extents of %v are missing", name)
 	}
 	for i := 0; lost != "" && i < len(uses.files); i++ {
-		a.report.Add(audit.Finding{Ino: uses.files[i], What: lost})
+		a.losses.add(uses.files[i], "%s", lost)
+	}
+}
+
+// checkPieces ends a span.
+func (a *Auditor) checkPieces() {
+	for name, uses := range a.users {
+		if !uses.found {
+			a.disagreements.add(name.Ino, "%v is shared, and its place is not known", name)
+		}
+	}
+	for name := range a.sharedLayers {
+		a.disagreements.add(name.Ino, "its chunk %d does not have the layers that it counts", name.Chunk().Index)
 	}
 }
 
 func (a *Auditor) finishSharing() {
 	s := &a.shared
-	for name, uses := range s.users {
-		if !uses.found {
-			a.wrong(name.Ino, "%v is shared, and its place is not known", name)
-		}
-	}
-	for name := range s.layers {
-		a.wrong(name.Ino, "its chunk %d does not have the layers that it counts", name.Chunk().Index)
-	}
 	if s.indexed != 0 {
-		a.wrong(0, "the old versions that it keeps for snapshots are not those in their index")
+		a.findings.add(0, "the old versions that it keeps for snapshots are not those in their index")
 	}
 	newest := newestBefore(s.marks, ^ident.Pos(0))
-	if a.summary.Marked != newest || a.summary.LastMark < newest || len(s.users) > 0 && !a.summary.HasPieces {
-		a.wrong(0, "its summary is %+v, but its newest mark is at %d, and it has %d pieces", a.summary, newest, len(s.users))
+	if a.summary.Marked != newest || a.summary.LastMark < newest || s.used && !a.summary.HasPieces {
+		a.findings.add(0, "its summary is %+v, but its newest mark is at %d, and whether it has pieces is %t", a.summary, newest, s.used)
 	}
 }

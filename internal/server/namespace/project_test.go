@@ -3,7 +3,6 @@ package namespace
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
-	"github.com/shoal-fs/shoal/internal/proto/audit"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 )
@@ -249,16 +247,6 @@ func TestAFileWithoutANameIsChargedOnlyForItsGrowth(t *testing.T) {
 	expect(50, 5)
 }
 
-func (s *testShard) audited() *audit.ShardReport {
-	report := new(audit.ShardReport)
-	auditor := NewAuditor(s.id, report, nil)
-	for _, key := range slices.Sorted(maps.Keys(s.state)) {
-		auditor.Take(key, s.state[key])
-	}
-	auditor.Finish(true)
-	return report
-}
-
 func TestAnOlderShardIsCountedWhileItChanges(t *testing.T) {
 	defer batchSize.Shrink(3)()
 	tree := newTree(t)
@@ -278,8 +266,8 @@ func TestAnOlderShardIsCountedWhileItChanges(t *testing.T) {
 		want.Bytes += 2 - 100
 		must(t, s.update((*Txn).Count))
 	}
-	if got := s.summary().Used; got != want || len(s.audited().Findings) > 0 {
-		t.Errorf("the shard counts %+v, not %+v, and the audit finds %v", got, want, s.audited().Findings)
+	if got := s.summary().Used; got != want || len(s.audit().Findings) > 0 {
+		t.Errorf("the shard counts %+v, not %+v, and the audit finds %v", got, want, s.audit().Findings)
 	}
 }
 
@@ -292,9 +280,9 @@ func TestTheAuditRecountsUsage(t *testing.T) {
 		x.finish()
 		s := x.of(x.b)
 		must(t, s.update((*Txn).Count))
-		before := s.audited().Findings
+		before := s.audit().Findings
 		must(t, s.update(func(t *Txn) error { spoil(x, t); return nil }))
-		if after := s.audited().Findings; len(before) > 0 || len(after) != 1 {
+		if after := s.audit().Findings; len(before) > 0 || len(after) != 1 {
 			t.Errorf("with %s count right the audit finds %v, and with it wrong %v", name, before, after)
 		}
 	}

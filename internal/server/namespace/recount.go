@@ -13,8 +13,7 @@ import (
 type tally struct {
 	tree     project.Usage
 	projects map[ident.Project]project.Usage
-	untagged []localEntry // the entries whose inodes are in no project
-	queued   []ident.Ino  // in order
+	queued   []ident.Ino // in order
 }
 
 func (t *tally) add(node *inode) {
@@ -34,26 +33,26 @@ func (t *tally) addTo(id ident.Project, amount project.Usage) {
 // checkUsage compares the stored counts with the rows. The stored accounts have been taken off the tally.
 func (a *Auditor) checkUsage() {
 	if used := a.summary.Used; a.summary.Counted() && used != a.tally.tree {
-		a.wrong(0, "it counts %+v, but its inodes add up to %+v", used, a.tally.tree)
+		a.findings.add(0, "it counts %+v, but its inodes add up to %+v", used, a.tally.tree)
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.tally.projects)) {
 		if missed := a.tally.projects[id]; missed != (project.Usage{}) {
-			a.wrong(id.Top(), "its project's inodes on shard %d differ from that shard's count by %+v", a.shard, missed)
+			a.findings.add(id.Top(), "its project's inodes on shard %d differ from that shard's count by %+v", a.shard, missed)
 		}
 	}
 }
 
-// checkTags reports the inodes that their folders' adoptions have missed. Only a salvage should leave any.
+// checkTags reports the span's inodes that their folders' adoptions have missed. Only a salvage should leave any.
 func (a *Auditor) checkTags() {
-	adopted := map[ident.Ino]ident.Project{}
-	for i := range a.report.Claims { // which has every directory that has a name
-		claim := &a.report.Claims[i]
-		if _, claim.Queued = slices.BinarySearch(a.tally.queued, claim.Ino); claim.Project != 0 && !claim.Queued {
-			adopted[claim.Ino] = claim.Project
-		}
+	isQueued := func(dir ident.Ino) bool {
+		_, found := slices.BinarySearch(a.tally.queued, dir)
+		return found
 	}
-	for _, entry := range a.tally.untagged {
-		if id := adopted[entry.dir]; id != 0 && len(a.report.Untagged) < audit.MaxFindings {
+	for i := a.firstClaim; i < len(a.report.Claims); i++ {
+		a.report.Claims[i].Queued = isQueued(a.report.Claims[i].Ino)
+	}
+	for _, entry := range a.untagged {
+		if id := a.projects[entry.dir]; id != 0 && !isQueued(entry.dir) && len(a.report.Untagged) < audit.MaxFindings {
 			a.report.Untagged = append(a.report.Untagged, audit.Untagged{Ino: entry.Ino, Project: id})
 		}
 	}

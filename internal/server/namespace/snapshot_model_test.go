@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -289,15 +290,7 @@ func (m *pastModel) compare(what any, v View, files map[ident.Ino][]int) {
 	}
 }
 
-func (s *testShard) audit() *audit.ShardReport {
-	report := &audit.ShardReport{}
-	auditor := NewAuditor(s.id, report, nil)
-	for _, key := range slices.Sorted(maps.Keys(s.state)) {
-		auditor.Take(key, s.state[key])
-	}
-	auditor.Finish(true)
-	return report
-}
+func (s *testShard) audit() *audit.ShardReport { return auditOf(s.id, s.state) }
 
 func (m *pastModel) check() {
 	maps.DeleteFunc(m.packs, func(at chunk.Location, _ []int) bool { return slices.Contains(m.shard.emptied, at.Pack) })
@@ -323,10 +316,12 @@ func (m *pastModel) finish() {
 		}
 	}
 	must(m, RemoveMarks(m.shard.update, (*Mark).IsPrivate))
-	held, err := Holdings(func(from, to string, fn func(string, []byte)) error {
-		return m.shard.state.Scan(from, to, func(key string, raw []byte) bool { fn(key, raw); return true })
-	})
+	held, err := Holdings(walkOf(m.shard.state), math.MaxInt64)
 	must(m, err)
+	inSpans, err := Holdings(walkOf(m.shard.state), 1)
+	if must(m, err); len(inSpans.Holdings) != len(held.Holdings) || slices.ContainsFunc(inSpans.Holdings, func(h audit.Holding) bool { return !slices.Contains(held.Holdings, h) }) {
+		m.Fatalf("one pass gives the holdings %v, and many give %v", held, inSpans)
+	}
 	live := m.shard.summary().LiveBytes
 	for _, number := range slices.Sorted(maps.Keys(m.snapshots)) {
 		must(m, RemoveMarks(m.shard.update, func(mark *Mark) bool { return mark.Number == number }))

@@ -32,7 +32,7 @@ func TestAnUnnamedFileLastsWhileItIsKeptOrOnceItIsNamed(t *testing.T) {
 			for range silentRounds {
 				s.purgeRound(silentUsers{7})
 			}
-			if findings := auditOf(s.state).Findings; len(findings) > 0 {
+			if findings := auditOf(0, s.state).Findings; len(findings) > 0 {
 				t.Fatal(findings)
 			}
 			must(t, link("named"))
@@ -40,7 +40,7 @@ func TestAnUnnamedFileLastsWhileItIsKeptOrOnceItIsNamed(t *testing.T) {
 			if attr, err := s.view().Attr(ino); err != nil || attr.Nlink != 1 || s.summary().Orphans != 0 || s.summary().SilentBytes != 0 {
 				t.Fatalf("once named it is %+v, %v, and the shard counts %+v", attr, err, s.summary())
 			}
-			if findings := auditOf(s.state).Findings; len(findings) > 0 {
+			if findings := auditOf(0, s.state).Findings; len(findings) > 0 {
 				t.Fatal(findings)
 			}
 			_, err := tree.do(fsop.Change{Remove: &fsop.Remove{Dir: dir, Name: "named"}})

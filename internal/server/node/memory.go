@@ -16,4 +16,5 @@ func (o *Options) FitMemory(heap int64) {
 	rest := max(heap-o.Cache.MemoryBytes, LeastMemory)
 	o.MetadataBytes, o.MaxLeases = rest/4, int(rest/8/leaseBytes)
 	o.BacklogBytes = (heap - min(o.Cache.MemoryBytes, heap/2)) / 8
+	o.AuditBytes, o.JobBytes = o.BacklogBytes, 3*o.BacklogBytes
 }

@@ -78,6 +78,8 @@ type Options struct {
 	// BacklogBytes, unless it is zero, bounds each of the things that pile up while the bucket or a peer is slow: metadata
 	// that awaits a checkpoint, packs, merges of runs, and chunks on their way to the caches.
 	BacklogBytes int64
+	// AuditBytes is as in shard.Options, and JobBytes bounds all clones and removals together. Zero is a large node's.
+	AuditBytes, JobBytes int64
 	// Notice is how long the machine lasts after Quit. Zero is DefaultNotice.
 	Notice time.Duration
 	// Spot and Passing are as in config.Node.
@@ -367,7 +369,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	}
 	p.host = shard.NewHost(shard.Options{
 		Self: boot, Journal: p.journal, Grantor: p.grantor, Tier: p.tier, Cache: p.cache, Router: p.router,
-		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes, WatchBytes: 3 * o.BacklogBytes,
+		OverlayBytes: o.BacklogBytes, PackBytes: o.BacklogBytes, WatchBytes: 3 * o.BacklogBytes, AuditBytes: o.AuditBytes,
 		Server: p.server, Peers: peers, Clock: o.Clock, Calendar: n.calendar, Random: o.Random, Log: o.Log, FlushAfter: o.FlushAfter,
 		RecordLife: p.life.Record, RunJob: runJob,
 		BucketFails: func() bool { return p.outage.bucketFails(o.Clock.Now(), p.tier) || n.member.WithoutBucket() },

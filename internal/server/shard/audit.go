@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,8 +25,10 @@ import (
 )
 
 const (
-	// auditMemory bounds the metadata that a node audits at once. A larger shard is audited alone.
-	auditMemory = 128 << 20
+	// tablesPerRunByte is the most that an audit's tables and report usually take for each byte of a shard's runs.
+	tablesPerRunByte = 2
+	// auditsAtOnce bounds those of small shards.
+	auditsAtOnce = 32
 	// auditPackMemory bounds the packs that a node's audits hold. Each audit reads up to packsPerAudit side by side.
 	auditPackMemory = 4 * packBytes
 	packsPerAudit   = 4
@@ -36,11 +39,16 @@ const (
 // auditee is an owner that is being audited.
 type auditee struct {
 	*owner
-	memory, packMemory *semaphore.Weighted // They are the node's auditMemory and auditPackMemory.
+	memory, packMemory *semaphore.Weighted // They are the node's AuditBytes and auditPackMemory.
+}
+
+// memoryFor returns what an audit reserves. It makes do with that, in several passes if it must. A large shard is audited alone.
+func (o auditee) memoryFor(snapshot *tier.Snapshot) int64 {
+	return min(o.host.AuditBytes/auditsAtOnce+snapshot.RunBytes()*tablesPerRunByte, o.host.AuditBytes)
 }
 
 func (h *Host) serveAudits() {
-	memory, packMemory := semaphore.NewWeighted(auditMemory), semaphore.NewWeighted(auditPackMemory)
+	memory, packMemory := semaphore.NewWeighted(h.AuditBytes), semaphore.NewWeighted(auditPackMemory)
 	pager := audit.NewPager(h.Server, uint64(h.Self))
 	handle(h, audit.Shard, func(r *audit.ShardRequest) ident.Shard { return r.Shard },
 		func(o *owner, ctx context.Context, r *audit.ShardRequest) (*audit.ShardReport, error) {
@@ -87,7 +95,7 @@ func (o auditee) withSnapshot(ctx context.Context, job func(context.Context, *ti
 	snapshot, pending := o.commits.Store().Snapshot(), o.commits.Pending()
 	o.mu.Unlock()
 
-	memory := min(snapshot.RunBytes(), auditMemory)
+	memory := o.memoryFor(snapshot)
 	err := o.memory.Acquire(ctx, memory)
 	if err == nil {
 		defer o.memory.Release(memory)
@@ -125,75 +133,159 @@ func (o auditee) audit(ctx context.Context, req *audit.ShardRequest) (*audit.Sha
 	for _, record := range req.Damaged {
 		watched = append(watched, record.Pos)
 	}
+	slices.Sort(req.Only)
 	return report, o.withSnapshot(ctx, func(ctx context.Context, snapshot *tier.Snapshot) error {
-		auditor := namespace.NewAuditor(o.id, report, watched)
-		damage, err := snapshot.Walk(ctx, "", "", auditor.Take)
-		if err != nil {
-			return err
-		}
+		a := &shardAudit{auditee: o, req: req, report: report, snapshot: snapshot, packs: map[chunk.Object]*auditedPack{}}
+		a.auditor = namespace.NewAuditor(o.id, report, watched)
+		a.auditor.TableBytes, a.auditor.ReportBytes = o.memoryFor(snapshot), 2*o.host.AuditBytes
 		report.Runs, report.Bytes = int64(snapshot.RunCount()), snapshot.RunBytes()
-		auditor.Finish(!slices.ContainsFunc(damage, tier.RunDamage.LosesKeys))
-		for _, d := range damage {
-			what := fmt.Sprintf("its metadata in run %s is damaged (%v)", d.Key, d.Cause)
-			if d.Mended {
-				what += ", and has now been mended from the run's parity"
-			}
-			if d.Unsealed {
-				if err := o.withFlushLock(ctx, flusher.reseal); err != nil {
-					return err
-				}
-				what += ", and a new checkpoint has now been sealed"
-			}
-			addForEach(report, auditor.Described(d.First, d.Last), what, !d.LosesKeys())
-		}
-		for _, record := range req.Damaged {
-			what := fmt.Sprintf("record %d of shard %d is damaged in the journal of node %s", record.Pos, o.id, record.Node)
-			if record.Pos <= o.log.Committed() { // A later record is the leftover of an earlier owner.
-				if _, err = o.host.Journal.Payload(ctx, o.id, record.Pos); err != nil && !unreadable(err) {
-					return err
-				}
-			}
-			addForEach(report, auditor.Touched(record.Pos), what, !wire.Is(err, wire.Corrupt))
-			err = nil
-		}
-		absent, err := o.log.Absent(ctx, slices.Sorted(maps.Keys(auditor.Unflushed)), auditTimeout)
-		if err != nil {
+		walk := func(from, to string, fn func(string, []byte)) error { return a.walk(ctx, from, to, fn) }
+		if err := walk("", "", a.auditor.Take); err != nil {
 			return err
 		}
-		named := map[ident.Ino]bool{}
-		for _, pos := range absent {
-			for _, ino := range auditor.Unflushed[pos] {
-				named[ino] = true
-			}
-		}
-		for ino := range named {
-			report.Add(audit.Finding{Ino: ino, What: "no journal that answers has all its unflushed bytes: see `shoal status`"})
+		if err := a.auditJournals(ctx); err != nil {
+			return err
 		}
 		for _, s := range kept {
-			if !auditor.HasSnapshot(s.Number) && o.host.config.Load().Snapshots.Numbered(s.Number) != nil {
+			if !a.auditor.HasSnapshot(s.Number) && o.host.config.Load().Snapshots.Numbered(s.Number) != nil {
 				report.Add(audit.Finding{What: fmt.Sprintf("its part of snapshot %q is lost: copy out what you need, and delete the snapshot", s.Name), Harmless: s.Incomplete})
 			}
 		}
-		if req.SkipPacks {
-			return nil
+		switch err := a.auditor.EachSpan(walk, func() error { a.nameDamaged(); return a.auditPacks(ctx) }); {
+		case errors.Is(err, namespace.ErrReportTooLarge):
+			return fmt.Errorf("%w for the memory of its node: raise that node's --max-memory", err)
+		case err != nil:
+			return err
 		}
-		o.choosePacks(auditor, req)
-		return o.auditPacks(ctx, auditor, report)
+		a.finish()
+		return nil
 	})
 }
 
-// choosePacks removes the packs that a request does not ask for.
-func (o auditee) choosePacks(auditor *namespace.Auditor, req *audit.ShardRequest) {
-	slices.Sort(req.Only)
+// shardAudit is the state of one audit.
+type shardAudit struct {
+	auditee
+	req      *audit.ShardRequest
+	report   *audit.ShardReport
+	snapshot *tier.Snapshot
+	auditor  *namespace.Auditor
+	damage   []*runDamage
+	packs    map[chunk.Object]*auditedPack
+}
+
+type runDamage struct {
+	tier.RunDamage
+	what  string
+	named bool // It is set once the report has a file that it affects.
+}
+
+// auditedPack is one that some span has bytes in.
+type auditedPack struct {
+	sampled, read bool
+	named         bool // It is set once the report has a file that cannot be read from it.
+	fault         error
+}
+
+// walk notes each damage once, however many passes meet it.
+func (a *shardAudit) walk(ctx context.Context, from, to string, fn func(string, []byte)) error {
+	damage, err := a.snapshot.Walk(ctx, from, to, fn)
+	if err != nil {
+		return err
+	}
+	earlier := a.damage
+	for _, d := range damage {
+		if slices.ContainsFunc(earlier, func(e *runDamage) bool {
+			return e.Key == d.Key && e.First == d.First && e.Last == d.Last && e.LosesKeys() == d.LosesKeys()
+		}) {
+			continue
+		}
+		what := fmt.Sprintf("its metadata in run %s is damaged (%v)", d.Key, d.Cause)
+		if d.Mended {
+			what += ", and has now been mended from the run's parity"
+		}
+		if d.Unsealed {
+			if err := a.withFlushLock(ctx, flusher.reseal); err != nil {
+				return err
+			}
+			what += ", and a new checkpoint has now been sealed"
+		}
+		a.damage = append(a.damage, &runDamage{RunDamage: d, what: what})
+	}
+	return nil
+}
+
+// nameDamaged reports the files of the present span whose metadata is in a damaged part of a run.
+func (a *shardAudit) nameDamaged() {
+	for _, d := range a.damage {
+		if inos := a.auditor.Described(d.First, d.Last); len(inos) > 0 {
+			d.named = true
+			addForEach(a.report, inos, d.what, !d.LosesKeys())
+		}
+	}
+}
+
+// finish reports the damage that affects no known file, and the disagreements.
+func (a *shardAudit) finish() {
+	a.auditor.Finish(!slices.ContainsFunc(a.damage, (*runDamage).LosesKeys))
+	for _, d := range a.damage {
+		if !d.named {
+			addForEach(a.report, nil, d.what, !d.LosesKeys())
+		}
+	}
+	for name, pack := range a.packs {
+		if pack.fault != nil && !pack.named {
+			what := fmt.Sprintf("pack %s is damaged where no file has its bytes: %v", tier.Key(a.id, name), pack.fault)
+			a.report.Add(audit.Finding{What: what, Harmless: true})
+		}
+	}
+}
+
+// auditJournals reports the files whose records are damaged, or in no journal that answers.
+func (a *shardAudit) auditJournals(ctx context.Context) error {
+	for _, record := range a.req.Damaged {
+		what := fmt.Sprintf("record %d of shard %d is damaged in the journal of node %s", record.Pos, a.id, record.Node)
+		var err error
+		if record.Pos <= a.log.Committed() { // A later record is the leftover of an earlier owner.
+			if _, err = a.host.Journal.Payload(ctx, a.id, record.Pos); err != nil && !unreadable(err) {
+				return err
+			}
+		}
+		addForEach(a.report, a.auditor.Touched(record.Pos), what, !wire.Is(err, wire.Corrupt))
+	}
+	absent, err := a.log.Absent(ctx, slices.Sorted(maps.Keys(a.auditor.Unflushed)), auditTimeout)
+	if err != nil {
+		return err
+	}
+	named := map[ident.Ino]bool{}
+	for _, pos := range absent {
+		for _, ino := range a.auditor.Unflushed[pos] {
+			named[ino] = true
+		}
+	}
+	for ino := range named {
+		a.report.Add(audit.Finding{Ino: ino, What: "no journal that answers has all its unflushed bytes: see `shoal status`"})
+	}
+	return nil
+}
+
+// choosePack returns nil unless the request asks for a pack, in which the present span has some bases.
+func (a *shardAudit) choosePack(name chunk.Object, bases []namespace.Placement) *auditedPack {
 	chosen := func(p namespace.Placement) bool {
-		return len(req.Only) == 0 || slices.ContainsFunc(auditor.Users(p.Name), func(ino ident.Ino) bool {
-			_, found := slices.BinarySearch(req.Only, ino)
+		return slices.ContainsFunc(a.auditor.Users(p.Name), func(ino ident.Ino) bool {
+			_, found := slices.BinarySearch(a.req.Only, ino)
 			return found
 		})
 	}
-	maps.DeleteFunc(auditor.Bases, func(_ chunk.Object, used []namespace.Placement) bool {
-		return !slices.ContainsFunc(used, chosen) || req.Sample > 0 && o.host.Random.Float64() >= req.Sample
-	})
+	if a.req.SkipPacks || len(a.req.Only) > 0 && !slices.ContainsFunc(bases, chosen) {
+		return nil
+	}
+	if a.packs[name] == nil {
+		a.packs[name] = &auditedPack{sampled: a.req.Sample <= 0 || a.host.Random.Float64() < a.req.Sample}
+	}
+	if !a.packs[name].sampled {
+		return nil
+	}
+	return a.packs[name]
 }
 
 // reseal writes a checkpoint that a salvage can find, with a new catalog if it needs one.
@@ -213,20 +305,27 @@ func addForEach(report *audit.ShardReport, inos []ident.Ino, what string, harmle
 	}
 }
 
-// auditPacks checks several packs side by side, and adds what it finds to the report.
-func (o auditee) auditPacks(ctx context.Context, auditor *namespace.Auditor, report *audit.ShardReport) error {
-	var mu sync.Mutex // It guards report.
+// auditPacks checks the present span's bases, several packs side by side, and adds what it finds to the report.
+func (a *shardAudit) auditPacks(ctx context.Context) error {
+	var mu sync.Mutex // It guards the report.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(packsPerAudit)
-	for pack, bases := range auditor.Bases {
+	for name, bases := range a.auditor.Bases {
+		pack := a.choosePack(name, bases)
+		if pack == nil {
+			continue
+		}
 		group.Go(func() error {
-			findings, bytes, err := o.auditPack(ctx, auditor, pack, bases)
+			findings, bytes, err := a.auditPack(ctx, name, pack, bases)
 			mu.Lock()
 			defer mu.Unlock()
-			report.Packs++
-			report.Bytes += bytes
+			if !pack.read {
+				a.report.Packs++
+				a.report.Bytes += bytes
+			}
+			pack.read, pack.named = true, pack.named || len(findings) > 0
 			for _, f := range findings {
-				report.Add(f)
+				a.report.Add(f)
 			}
 			return err
 		})
@@ -235,17 +334,17 @@ func (o auditee) auditPacks(ctx context.Context, auditor *namespace.Auditor, rep
 }
 
 // auditPack reads one pack, and returns a finding for each of its bases that cannot be read.
-func (o auditee) auditPack(ctx context.Context, auditor *namespace.Auditor, pack chunk.Object, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
+func (a *shardAudit) auditPack(ctx context.Context, name chunk.Object, pack *auditedPack, bases []namespace.Placement) (findings []audit.Finding, bytes int64, _ error) {
 	memory := int64(0) // It becomes about the pack's size.
 	for _, base := range bases {
 		memory = max(memory, int64(base.Location.Offset+base.Location.Length))
 	}
 	memory = min(memory, packBytes)
-	if err := o.packMemory.Acquire(ctx, memory); err != nil {
+	if err := a.packMemory.Acquire(ctx, memory); err != nil {
 		return nil, 0, err
 	}
-	defer o.packMemory.Release(memory)
-	contents, err := o.host.Tier.ReadPack(ctx, o.id, pack)
+	defer a.packMemory.Release(memory)
+	contents, err := a.host.Tier.ReadPack(ctx, a.id, name)
 	gone := wire.Is(err, wire.Stale) || wire.Is(err, wire.BucketDenied) // An archived pack is denied.
 	if err != nil && !gone {
 		return nil, 0, err
@@ -260,7 +359,7 @@ func (o auditee) auditPack(ctx context.Context, auditor *namespace.Auditor, pack
 			continue
 		}
 		if !gone { // Only the chunk's label may be damaged.
-			if _, err = o.host.Tier.ReadChunk(ctx, base.Name, base.Location); err != nil && !unreadable(err) {
+			if _, err = a.host.Tier.ReadChunk(ctx, base.Name, base.Location); err != nil && !unreadable(err) {
 				return nil, 0, err
 			}
 		}
@@ -269,12 +368,11 @@ func (o auditee) auditPack(ctx context.Context, auditor *namespace.Auditor, pack
 			if base.Name.IsLayer() {
 				what = fmt.Sprintf("some of its bytes from %d to %d cannot be read: %v", start, start+chunk.Size, err)
 			}
-			findings = append(findings, findingsOfUsers(auditor, &o.host.config.Load().Snapshots, base.Name, what)...)
+			findings = append(findings, findingsOfUsers(a.auditor, &a.host.config.Load().Snapshots, base.Name, what)...)
 		}
 	}
-	if contents.Fault != nil && len(findings) == 0 {
-		what := fmt.Sprintf("pack %s is damaged where no file has its bytes: %v", tier.Key(o.id, pack), contents.Fault)
-		findings = append(findings, audit.Finding{What: what, Harmless: true})
+	if contents.Fault != nil {
+		pack.fault = contents.Fault
 	}
 	return findings, bytes, nil
 }

@@ -49,7 +49,7 @@ func (o auditee) holdings(ctx context.Context) (reply *audit.HoldingsReply, _ er
 		reply, err = namespace.Holdings(func(from, to string, fn func(string, []byte)) error {
 			_, err := state.Walk(ctx, from, to, fn)
 			return err
-		})
+		}, o.memoryFor(state))
 		return err
 	})
 	return reply, err

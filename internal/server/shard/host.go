@@ -60,6 +60,8 @@ type Options struct {
 	OverlayBytes, PackBytes int64
 	// WatchBytes bounds the memory for watches, apart from their inodes and notes. Zero means 1 GiB.
 	WatchBytes int64
+	// AuditBytes bounds the tables of all audits together. A report may take twice as much. Zero means 512 MiB.
+	AuditBytes int64
 	// RecordLife is watermark.LifeRecorder.Record.
 	RecordLife func(context.Context, *config.Config) error
 	// RunJob runs clones and removals. Without it they wait for another owner.
@@ -147,6 +149,7 @@ func (a *assignment) giveUp() bool {
 // NewHost registers the owner's handlers. Shards arrive with Configure.
 func NewHost(options Options) *Host {
 	options.PackBytes = min(max(cmp.Or(options.PackBytes, packMemory), packBytes+chunk.Size), packMemory)
+	options.AuditBytes = cmp.Or(options.AuditBytes, 512<<20)
 	h := &Host{Options: options, packMemory: &packBudget{Weighted: semaphore.NewWeighted(options.PackBytes)}, assignments: map[ident.Shard]*assignment{}}
 	h.copying = semaphore.NewWeighted(copiesAtOnce)
 	h.pace = newPace(h.Journal.TimeLeft)

@@ -54,6 +54,7 @@ type Options struct {
 	DiskLatency  time.Duration // of each write
 	// These are as in node.Options. MetadataBytes defaults to CacheBytes.
 	MetadataBytes, BacklogBytes         int64
+	AuditBytes, JobBytes                int64
 	RunBytes, MaxLeases, ForwarderShare int
 	// Bucket has 50 to 200 ms of latency if it is nil.
 	Bucket *bucket.MemoryOptions
@@ -294,6 +295,7 @@ func (c *Cluster) start(m *machine) {
 		Receipts: func(ident.Volume) *journal.Receipts { return receipts },
 		Cache:    cache.LocalOptions{MemoryBytes: c.o.CacheBytes}, MetadataBytes: cmp.Or(c.o.MetadataBytes, c.o.CacheBytes),
 		RunBytes: c.o.RunBytes, BacklogBytes: c.o.BacklogBytes, MaxLeases: c.o.MaxLeases, ForwarderShare: c.o.ForwarderShare,
+		AuditBytes: c.o.AuditBytes, JobBytes: c.o.JobBytes,
 		Network: steppedNetwork{c.Net.Host(string(m.name)), step}, Clock: c.clock(string(m.name)), Random: c.newRandom(), Log: c.o.Log,
 	}
 	go func() {
