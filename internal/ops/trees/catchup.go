@@ -35,9 +35,9 @@ var RuleCatchUp = rule.Declare("a clone copies what was renamed behind its walk"
 
 const mostRounds = 96
 
-func inParallel[T any](ctx context.Context, all []T, visit func(context.Context, T) error) error {
+func inParallel[T any](ctx context.Context, width int, all []T, visit func(context.Context, T) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
-	visits.SetLimit(foldersAtOnce)
+	visits.SetLimit(width)
 	for _, one := range all {
 		visits.Go(func() error { return visit(ctx, one) })
 	}
@@ -98,7 +98,7 @@ func (c *cloning) gather(ctx context.Context, folders []*folder) error {
 	for _, f := range c.met {
 		inSource[f.from.Ino] = inSource[f.from.Ino] || f.isKept()
 	}
-	err := inParallel(ctx, folders, func(ctx context.Context, f *folder) error {
+	err := inParallel(ctx, c.width, folders, func(ctx context.Context, f *folder) error {
 		now, err := c.askArrivals(ctx, f)
 		if err == nil {
 			f.left, err = c.hasLeft(ctx, f, now, inSource)
@@ -155,6 +155,9 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 		f.amend()
 	}
 	c.noteArrived(f, now.Entries, now.Made, f.since < f.from.DataVersion)
+	if err := c.keep(ctx, arrivalBytes*len(now.Entries)); err != nil {
+		return nil, err
+	}
 	if f.since = now.Attr.DataVersion; !now.Forgotten {
 		return now, nil
 	}
@@ -163,11 +166,12 @@ func (c *cloning) askArrivals(ctx context.Context, f *folder) (*treejob.Arrivals
 	}
 	f.fromBirth = false
 	c.unsettled.Store(true)
-	return now, c.each(ctx, c.source, f.path, &f.from, func(_ context.Context, at place) error {
-		if c.copiedAs(f, at.Name) != at.Ino {
-			c.noteArrived(f, []fsop.DirEntry{at.DirEntry}, nil, false)
+	return now, c.each(ctx, c.source, f.path, &f.from, func(ctx context.Context, at place) error {
+		if c.copiedAs(f, at.Name) == at.Ino {
+			return nil
 		}
-		return nil
+		c.noteArrived(f, []fsop.DirEntry{at.DirEntry}, nil, false)
+		return c.keep(ctx, arrivalBytes)
 	})
 }
 
@@ -217,7 +221,7 @@ func (c *cloning) drop(ctx context.Context, in *folder, name string) error {
 func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	var mu sync.Mutex // It guards found.
 	var found []arrival
-	err := inParallel(ctx, c.lacking(c.hasLinks), func(ctx context.Context, arrivals []arrival) error {
+	err := inParallel(ctx, c.width, c.lacking(c.hasLinks), func(ctx context.Context, arrivals []arrival) error {
 		places, err := c.choosePlaces(ctx, arrivals)
 		mu.Lock()
 		defer mu.Unlock()
@@ -237,7 +241,7 @@ func (c *cloning) copyLacking(ctx context.Context) (displaced bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	return displaced, inParallel(ctx, slices.Collect(maps.Values(chosen)), func(ctx context.Context, at arrival) error {
+	return displaced, inParallel(ctx, c.width, slices.Collect(maps.Values(chosen)), func(ctx context.Context, at arrival) error {
 		at.in.amend()
 		err := c.copy(ctx, at.in.place(at.DirEntry), at.in.made.Ino, at.Name)
 		if c.copiedAs(at.in, at.Name) != at.Ino {

@@ -28,7 +28,8 @@ type cloning struct {
 	givenPath string
 	lineage   uint64 // It is treejob.Job.Lineage.
 	// links has a *firstLink for each file of the source that has several names.
-	links sync.Map
+	links     sync.Map
+	allowance allowance
 	ledger
 }
 
@@ -101,7 +102,7 @@ func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name
 	}
 	if err = c.copy(ctx, source, dir, name); len(c.met) == 0 {
 		return cmp.Or(err, c.checkUnmoved(ctx, source, above))
-	} else if err == nil && c.catchesUp() {
+	} else if err == nil {
 		if err = c.catchUp(ctx); err == nil {
 			err = c.updateLinks(ctx)
 		}
@@ -109,7 +110,7 @@ func (c *cloning) copyAll(ctx context.Context, source place, dir ident.Ino, name
 	if err = cmp.Or(c.checkStayed(ctx, source), err, c.checkUnmoved(ctx, source, above)); err != nil {
 		return err
 	}
-	return inParallel(ctx, c.met, func(ctx context.Context, f *folder) error {
+	return inParallel(ctx, c.width, c.met, func(ctx context.Context, f *folder) error {
 		if !f.isKept() {
 			return nil
 		}
@@ -125,6 +126,11 @@ func (c *cloning) copy(ctx context.Context, from place, dir ident.Ino, name stri
 	defer c.Done.Add(1)
 	if hook := testHookListed.Load(); hook != nil {
 		(*hook)(from.path)
+	}
+	if c.catchesUp() {
+		if err := c.keep(ctx, fileBytes); err != nil {
+			return err
+		}
 	}
 	var last state
 	for try := 1; ; try++ {
@@ -212,9 +218,14 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from original, dir i
 	if at.dir != nil {
 		f.in = at.dir.Ino
 	}
-	c.addFolder(f, dir)
-	if err := c.askWhetherMade(ctx, f); err != nil {
-		return 0, err
+	if c.catchesUp() {
+		c.addFolder(f, dir)
+		if err := c.askWhetherMade(ctx, f); err != nil {
+			return 0, err
+		}
+		if err := c.keep(ctx, folderBytes+len(f.path)+xattrBytes(&f.from, f.xattrs)); err != nil {
+			return 0, err
+		}
 	}
 	err = c.each(ctx, c.source, f.path, &f.from, func(ctx context.Context, at place) error {
 		if fsop.IsPrivateName(at.Name) { // That may be this job's own work.
@@ -224,6 +235,8 @@ func (c *cloning) copyFolder(ctx context.Context, at place, from original, dir i
 	})
 	if c.snapshot == 0 && err == syscall.ESTALE { //nolint:errorlint // one from below is wrapped
 		err = nil // It has been purged, which the later check of its place will find.
+	} else if err == nil && !c.catchesUp() { // Nothing more can arrive, so the clone of a snapshot keeps no ledger.
+		err = c.copyAttrs(ctx, &f.from, f.xattrs, f.made)
 	}
 	return f.copied, err
 }

@@ -53,6 +53,13 @@ func (c *cloning) hasLinks(ino ident.Ino) bool {
 }
 
 func (c *cloning) copyOrLink(ctx context.Context, from original, dir ident.Ino, name string) (copied state, err error) {
+	kept := linkBytes + len(name)
+	if !c.hasLinks(from.Ino) {
+		kept += firstLinkBytes + xattrBytes(&from.Attr, from.xattrs)
+	}
+	if err := c.keep(ctx, kept); err != nil {
+		return 0, err
+	}
 	known, seen := c.links.LoadOrStore(from.Ino, &firstLink{from: &from.Attr, made: make(chan struct{})})
 	first := known.(*firstLink)
 	named := linkName{in: dir, name: name, state: from.state()}

@@ -112,7 +112,7 @@ func (c *cloning) discard(ctx context.Context, path string, dir ident.Ino, name 
 // checkAmended repeats the checks of each folder below which the catch-up has found something. It reports whether it has dropped one.
 func (c *cloning) checkAmended(ctx context.Context) (dropped bool, _ error) {
 	amended := slices.DeleteFunc(slices.Clone(c.met), func(f *folder) bool { return !f.amended.Swap(false) || !f.isKept() || !c.checksPlaces() })
-	err := inParallel(ctx, amended, func(ctx context.Context, f *folder) error {
+	err := inParallel(ctx, c.width, amended, func(ctx context.Context, f *folder) error {
 		now, moved, err := c.hasMoved(ctx, &f.from)
 		f.left = moved || !f.followRights(now)
 		return place{path: f.path}.fail("clone", err)
@@ -171,7 +171,7 @@ func (c *cloning) checkPath(ctx context.Context, source place) error {
 
 // checkUnmoved fails if a folder above the source has moved, which moves the source too.
 func (c *cloning) checkUnmoved(ctx context.Context, source place, above []*fsop.Attr) error {
-	return inParallel(ctx, above, func(ctx context.Context, was *fsop.Attr) error {
+	return inParallel(ctx, c.width, above, func(ctx context.Context, was *fsop.Attr) error {
 		if _, moved, err := c.hasMoved(ctx, was); moved {
 			return cmp.Or(source.fail("clone", err), errLeft(source.path))
 		}

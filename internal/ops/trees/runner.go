@@ -26,12 +26,13 @@ const (
 	// mostBuilds bounds the fresh starts of one run, if earlier runs keep taking its room.
 	mostBuilds = 4
 	// A runner reads no bytes, so it uses only the quarter of this that is for metadata.
-	runnerCacheBytes = 32 << 20
+	runnerCacheBytes = 8 << 20
+	defaultJobBytes  = 4 << 30
 )
 
 // NewRunner is node.Options.NewJobRunner. Each job gets a client of its own, with the node's credential.
 func NewRunner(o node.Options, addr string) treejob.Runner {
-	turns := semaphore.NewWeighted(jobsAtOnce)
+	turns, memory := semaphore.NewWeighted(jobsAtOnce), newMemory(cmp.Or(o.JobBytes, defaultJobBytes))
 	return func(ctx context.Context, run *treejob.Run) error {
 		if err := turns.Acquire(ctx, 1); err != nil {
 			return err
@@ -46,10 +47,10 @@ func NewRunner(o node.Options, addr string) treejob.Runner {
 		}
 		defer client.Close()
 		ctx = client.ActFor(ctx, &fsop.Principal{Actor: run.By, Project: run.Project, Shard: run.Target.Dir.Shard(), Epoch: run.Epoch})
-		j := NewJob(client, run.User)
+		j := newJob(client, run.User, memory.folders)
 		j.project, j.ref = run.Project, treejob.Ref{Dir: run.Target.Dir, ID: run.ID}
 		run.Progress(func() (done, total int64) { return j.Done.Load(), j.Total.Load() })
-		return (&running{Job: j, run: run, clock: o.Clock, attempt: o.Random.Uint64()}).finish(ctx)
+		return (&running{Job: j, run: run, clock: o.Clock, memory: memory, attempt: o.Random.Uint64()}).finish(ctx)
 	}
 }
 
@@ -58,6 +59,7 @@ type running struct {
 	*Job
 	run     *treejob.Run
 	clock   clock.Clock
+	memory  *memory
 	attempt uint64
 	target  place
 }
@@ -134,7 +136,9 @@ func (r *running) buildClone(ctx context.Context) error {
 		source, err = r.enter(ctx, c.source, r.run.Source, treejob.SourcePath)
 	}
 	if err == nil {
+		c.allowance = r.memory.allow()
 		err = c.copyAll(ctx, source, r.target.dir.Ino, r.privateName())
+		c.allowance.release()
 	}
 	if err != nil {
 		return err

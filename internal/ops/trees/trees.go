@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -41,20 +42,23 @@ type Job struct {
 	user           fsop.User
 	project        ident.Project // Unless it is zero, a runner must keep to it, since its own credential reaches everything.
 	files, folders *semaphore.Weighted
+	width          int         // It is the size of folders.
 	ref            treejob.Ref // It names the job in a runner.
 }
 
 // NewJob prepares a job for a user.
-func NewJob(client *fsclient.Client, user fsop.User) *Job {
+func NewJob(client *fsclient.Client, user fsop.User) *Job { return newJob(client, user, foldersAtOnce) }
+
+func newJob(client *fsclient.Client, user fsop.User, width int) *Job {
 	if client.Facts().SquashRoot {
 		user = user.Squashed()
 	}
-	return &Job{client: client, live: client.Bulk(0), user: user, files: semaphore.NewWeighted(filesAtOnce), folders: semaphore.NewWeighted(foldersAtOnce)}
+	return &Job{client: client, live: client.Bulk(0), user: user, files: semaphore.NewWeighted(filesAtOnce), folders: semaphore.NewWeighted(int64(width)), width: width}
 }
 
 // uncounted returns the same job with counts of its own, for work that is no progress.
 func (j *Job) uncounted() *Job {
-	other := NewJob(j.client, j.user)
+	other := newJob(j.client, j.user, j.width)
 	other.project, other.ref = j.project, j.ref
 	return other
 }
@@ -145,16 +149,41 @@ func (j *Job) each(ctx context.Context, tree fsclient.Bulk, path string, dir *fs
 	visits.Go(func() error {
 		for after, more := fsop.Cookie(0), true; more; {
 			entries, next, err := tree.Page(ctx, dir.Ino, after)
-			for i := 0; err == nil && i < len(entries); i++ {
-				err = j.start(ctx, visits, place{path + "/" + entries[i].Name, dir, entries[i]}, visit)
-			}
-			if after, more = next, next != 0; err != nil {
+			if err != nil {
 				return err
 			}
+			for entry := range filesFirst(entries) {
+				if err := j.start(ctx, visits, place{path + "/" + entry.Name, dir, entry}, visit); err != nil {
+					return err
+				}
+			}
+			after, more = next, next != 0
 		}
 		return nil
 	})
 	return visits.Wait()
+}
+
+// filesFirst yields a page's folders last, and lets go of all else before. A walk that descends thus keeps no files of the
+// folders above it. It also drops the lists of chunks, which no job needs.
+func filesFirst(page []fsop.DirEntry) iter.Seq[fsop.DirEntry] {
+	for _, entry := range page {
+		if entry.Inode != nil {
+			entry.Inode.Chunks = nil
+		}
+	}
+	return func(yield func(fsop.DirEntry) bool) {
+		var folders []fsop.DirEntry
+		for _, entry := range page {
+			if entry.Type == syscall.S_IFDIR {
+				folders = append(folders, entry)
+			} else if !yield(entry) {
+				return
+			}
+		}
+		clear(page)
+		slices.Values(folders)(yield)
+	}
 }
 
 // start begins a visit. A folder never waits for a turn, since those who have the turns may be waiting for it.

@@ -46,12 +46,17 @@ func (s studio) must(errs ...error) {
 func withShot(t *testing.T, script func(studio)) { withShotAt(t, level.Current, script) }
 
 func withShotAt(t *testing.T, at level.Level, script func(studio)) {
+	withShotOn(t, simcluster.Options{Level: at}, script)
+}
+
+func withShotOn(t *testing.T, options simcluster.Options, script func(studio)) {
+	options.Seed, options.Shards, options.DiskLatency, options.Bucket = 1, 4, time.Millisecond, &bucket.MemoryOptions{MinLatency: 20 * time.Millisecond}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		s := studio{T: t, ctx: ctx}
 		var err error
-		s.Cluster, err = simcluster.Up(ctx, simcluster.Options{Seed: 1, Shards: 4, Level: at, DiskLatency: time.Millisecond, Bucket: &bucket.MemoryOptions{MinLatency: 20 * time.Millisecond}})
+		s.Cluster, err = simcluster.Up(ctx, options)
 		s.must(err)
 		defer s.Close()
 		s.inner, err = s.Client(ctx, "worker", "a")
