@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// mostWatched bounds the inodes of all of a node's watches, each of which takes about 100 bytes.
-	mostWatched = 2_000_000
-	// A watch takes watchBytes with the goroutine of its AwaitWatch, and a note takes noteBytes.
-	watchBytes, noteBytes = 8 << 10, 100
-	usualWatchBudget      = 1 << 30
+	// The bound on the inodes of all of a node's watches follows its memory between these.
+	leastWatched, mostWatched = 4096, 2_000_000
+	// A watch takes watchBytes with the goroutine of its AwaitWatch. Each of its inodes and notes takes about 100 bytes.
+	watchBytes, inodeBytes, noteBytes = 8 << 10, 100, 100
+	usualWatchBudget                  = 1 << 30
 	// A watch is forgotten if it has more notes than mostNotes, or than fewNotes while the node has too many, or if its watcher
 	// has been silent for keepWatchFor.
 	mostNotes, fewNotes = 1 << 16, 256
@@ -42,6 +42,11 @@ func (all *watches) has(ino ident.Ino) bool { return len(all.byInode[ino]) > 0 }
 type watchLoad struct{ watches, inodes, notes atomic.Int64 }
 
 func (h *Host) mostWatches() int64 { return cmp.Or(h.WatchBytes, usualWatchBudget) / watchBytes }
+
+// mostInodesWatched takes a third as much again as the watches themselves.
+func (h *Host) mostInodesWatched() int64 {
+	return min(max(cmp.Or(h.WatchBytes, usualWatchBudget)/3/inodeBytes, leastWatched), mostWatched)
+}
 
 // mostNoted takes a quarter as much again as the watches themselves.
 func (h *Host) mostNoted() int64 { return cmp.Or(h.WatchBytes, usualWatchBudget) / 4 / noteBytes }
@@ -220,7 +225,7 @@ func (o notifier) advance(req *fsop.WatchRequest) (token uint64, notes []note, _
 	for _, ino := range req.Follow {
 		if _, has := w.inodes[ino]; !has {
 			w.inodes[ino], o.watches.byInode[ino] = struct{}{}, append(o.watches.byInode[ino], w)
-			if o.host.watched.inodes.Add(1) > mostWatched {
+			if o.host.watched.inodes.Add(1) > o.host.mostInodesWatched() {
 				o.forget(w)
 				return 0, nil, syscall.ENOSPC
 			}

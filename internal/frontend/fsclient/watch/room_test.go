@@ -9,7 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
-// smallNode has room for 24 watches, and for about 500 notes.
+// smallNode has room for 24 watches, 4,096 watched files and about 500 notes.
 var smallNode = simcluster.Options{BacklogBytes: 64 << 10}
 
 func TestANodeRefusesTheWatchersForWhichItHasNoMemory(t *testing.T) {
@@ -19,6 +19,21 @@ func TestANodeRefusesTheWatchersForWhichItHasNoMemory(t *testing.T) {
 			heard = append(heard, f.watch(f.watcher, "/", client.WatchOptions{}).within(100*time.Millisecond)...)
 		}
 		if ready, refused := containing(heard, "ready"), containing(heard, "too much to watch"); len(ready) != 24 || len(refused) != 6 {
+			t.Errorf("the watchers said %q", heard)
+		}
+	})
+}
+
+func TestANodeRefusesTheWatchedFilesForWhichItHasNoMemory(t *testing.T) {
+	withFarm(t, smallNode, func(f *farm) {
+		for i := range 500 {
+			check(f.worker.WriteFile(fmt.Sprint("/show/", i), nil, 0o644))
+		}
+		var heard []string
+		for range 10 {
+			heard = append(heard, f.watch(f.watcher, "/show", client.WatchOptions{}).within(time.Second)...)
+		}
+		if ready, refused := containing(heard, "ready"), containing(heard, "too much to watch"); len(ready) != 8 || len(refused) != 2 {
 			t.Errorf("the watchers said %q", heard)
 		}
 	})
