@@ -73,6 +73,8 @@ type Holder struct {
 	revokedAt [1 << revokedAtBits]atomic.Uint64
 	// surrenders counts surrendered by hash, so that most leases are checked without the lock.
 	surrenders [1 << revokedAtBits]atomic.Int32
+	// relaysLate is set if the last parcel was.
+	relaysLate atomic.Bool
 
 	mu                    sync.Mutex // guards the maps, every link, and writes to every Tenure
 	tenures               map[ident.Shard]*Tenure
@@ -169,7 +171,7 @@ func (h *Holder) Accept(ask Ask, shard ident.Shard, addr string, grant fsop.Gran
 
 	h.mu.Lock()
 	l := h.link(addr)
-	l.keepPolling(now)
+	l.pollForAWhile(now)
 	t := h.tenures[shard]
 	sameTerm := t != nil && t.term == grant.Term
 	// In a takeover two owners' terms overlap, and a late reply of the old owner must not end the new one's.

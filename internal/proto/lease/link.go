@@ -32,6 +32,7 @@ type link struct {
 	arrived chan struct{} // a tenure has moved here
 
 	polling, renewing bool
+	knowsContacts     bool // The node has answered a heartbeat that named them, and the link has not been idle since.
 	pollUntil         clock.Instant
 	lastUse           clock.Instant
 }
@@ -48,6 +49,13 @@ func (h *Holder) link(addr string) *link {
 func (l *link) keepPolling(now clock.Instant) {
 	l.pollUntil = max(l.pollUntil, now.Add(pollFor))
 	l.start(&l.polling, l.poll)
+}
+
+// pollForAWhile follows a grant. That only saves the next revocation a hop, so a node at which calls queue is spared it.
+func (l *link) pollForAWhile(now clock.Instant) {
+	if c := l.holder.Client; !l.knowsContacts || !c.Queues(l.addr) && !c.Crowded(l.addr) {
+		l.keepPolling(now)
+	}
 }
 
 func (l *link) keepRenewing(lastUse clock.Instant) {
@@ -282,6 +290,7 @@ func (l *link) heartbeat() ([]*Tenure, *renewRequest) {
 		req.Digest = digestWith(req.Digest, t.term)
 	}
 	if len(tenures) == 0 || now.Sub(l.lastUse) > idleAfter {
+		l.knowsContacts = false
 		l.stopped(&l.renewing)
 		return nil, nil
 	}
@@ -298,7 +307,7 @@ func (l *link) renewed(tenures []*Tenure, reply *renewReply, sent clock.Instant)
 	var extended []*Tenure
 	h.mu.Lock()
 	now := h.Clock.Now()
-	if reply.Poll || len(h.contacts.chosen) == 0 {
+	if l.knowsContacts = len(h.contacts.chosen) > 0; reply.Poll || !l.knowsContacts {
 		l.keepPolling(now)
 	}
 	for i, t := range tenures {

@@ -13,7 +13,9 @@ import (
 //
 //   - It has one parcel on its way at a time, and waits for as long as the answer could be of use.
 //   - After a late one, the next leaves only on the holder's beat, and goes to one contact alone.
-//   - The holders of a crowd take turns at going round their relays, since they would all turn to the same slow node.
+//   - In a crowd it goes round its relays only if those are late themselves, and then in turn with the others. All would
+//     otherwise turn to the same slow owner.
+//   - It stops polling an owner at which calls queue, and has its contacts carry the revocations.
 const (
 	leastParcelGap = heartbeatBatchEvery / 2
 	parcelTimeout  = leastRelayedLease
@@ -22,7 +24,7 @@ const (
 
 	// A holder that is short of time finds its relays late. If it then asked all its nodes directly, it would stay so.
 	directEachSecond, directAtOnce = 4, 32
-	// holdersInTurn is how many of a crowd may ask directly during one beat.
+	// From holdersInTurn on, holders are a crowd. So many of them may ask directly during one beat.
 	holdersInTurn = 250
 )
 
@@ -44,7 +46,8 @@ func (h *Holder) nextBeat(after clock.Instant) clock.Instant {
 
 // hasTurn reports whether the holder is among those that may now go round their relays.
 func (h *Holder) hasTurn() bool {
-	return h.beat(h.Clock.Now())/uint64(heartbeatBatchEvery)%uint64(1+h.crowd()/holdersInTurn) == 0
+	turns := uint64(1 + h.crowd()/holdersInTurn)
+	return turns == 1 || h.relaysLate.Load() && h.beat(h.Clock.Now())/uint64(heartbeatBatchEvery)%turns == 0
 }
 
 // leastGap keeps a crowd from sending a node more heartbeats because its leases have grown short.
@@ -102,6 +105,7 @@ func (h *Holder) dispatch(p, previous *parcel) {
 	if p.late = best == "" || p.ended.Sub(asked) >= heartbeatBatchTimeout; p.late && len(chosen) > 1 {
 		best = chosen[1] // It may be quicker.
 	}
+	h.relaysLate.Store(p.late)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.contacts.prefer(best)

@@ -9,6 +9,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/wiretest"
 )
@@ -58,15 +59,18 @@ func TestAHolderSendsSlowContactsFewerParcels(t *testing.T) {
 	}
 }
 
-func TestACrowdDoesNotTurnOnANodeWhoseLeasesGrowShort(t *testing.T) {
+// join makes the holder one of a crowd, with other contacts.
+func (r *widely) join(crowd int, contacts []string) {
+	r.crowdSize.Store(int64(crowd))
+	r.SetContacts(contacts)
+}
+
+func TestACrowdSendsASlowOwnerNoHeartbeatsOfItsOwn(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const crowd, span = 4000, 60
+		const span = 15 * time.Second
 		r := w.widely(relayFrom)
 		contacts, parcels := w.slowRelays(new(atomic.Int64))
-		r.SetContacts(contacts)
-		r.Holder.mu.Lock()
-		r.Crowd = func() int { return crowd }
-		r.Holder.mu.Unlock()
+		r.join(4000, contacts)
 		// A busy node hears late from its replicas, so its own lease is short.
 		busy, shard := w.node("n9"), ident.Shard(9)
 		table, err := busy.Open(shard, func() clock.Instant { return clock.Virtual{}.Now().Add(clock.LeaseTerm / 2) }, nil)
@@ -78,9 +82,56 @@ func TestACrowdDoesNotTurnOnANodeWhoseLeasesGrowShort(t *testing.T) {
 		r.keepUsing(2*pollWait, "")
 		others := func() int { return w.Net.Sent("c0").Messages - int(parcels.Load()) }
 		before := others()
-		r.keepUsing(span*time.Second, "")
-		if each := crowd * (others() - before) / span; each > 2000 {
-			w.Errorf("beside its parcels, the crowd would send %d messages a second", each)
+		r.keepUsing(span, "")
+		w.Net.SetLinkDelay("n9", "r0", time.Second, time.Second) // It is now too late for any relay.
+		w.Net.SetLinkDelay("n9", "r1", time.Second, time.Second)
+		r.keepUsing(span, "n4:")
+		if sent, polls := others()-before, 2*int(2*span/pollWait); sent > polls {
+			w.Errorf("beside its parcels the holder sent %d messages, and its contacts take %d polls", sent, polls)
 		}
+	})
+}
+
+func TestACrowdTakesTurnsAtGoingRoundItsRelays(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const crowd, span = 4000, 15 * time.Second
+		var wait atomic.Int64
+		r := w.widely(40)
+		contacts, parcels := w.slowRelays(&wait)
+		r.join(crowd, contacts)
+		r.keepUsing(2*pollWait, "")
+		wait.Store(int64(time.Minute))
+		others := func() int { return w.Net.Sent("c0").Messages - 2*int(parcels.Load()) } // Each is called off too.
+		before := others()
+		time.Sleep(span)
+		if sent := others() - before; sent > 2*directAtOnce {
+			w.Errorf("beside its parcels the holder sent %d messages", sent)
+		}
+	})
+}
+
+func TestAHolderStopsPollingAnOwnerAtWhichCallsQueue(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const round = 100 * time.Millisecond
+		o, r := w.open(w.nodeBehind("n0", wire.SimulatedTurnstile(round)), nil), w.reader("c0", nil)
+		w.node("n1")
+		w.node("n2")
+		r.SetContacts(threeNodes[1:])
+		for until := time.Now().Add(2 * pollWait); time.Now().Before(until); {
+			_, _, _ = confirmMethod.Call(w.Context(), r.Client, o.node.Addr, &pollRequest{Holder: r.ID}) // It stands for a look-up.
+			r.fetch(o, testKey(1))
+		}
+		s := o.node.knownSession(r.ID)
+		s.mu.Lock()
+		if s.polls(clock.Virtual{}.Now()) {
+			w.Error("the holder still polls the owner")
+		}
+		s.mu.Unlock()
+		if took := o.change(testKey(1)); took > prompt || r.stale(testKey(1)) {
+			w.Errorf("the change took %v, and left the holder stale: %v", took, r.stale(testKey(1)))
+		}
+		r.Close()
+		o.node.Node.Close()
+		time.Sleep(10 * round) // for the turnstile to come to rest
 	})
 }

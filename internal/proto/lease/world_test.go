@@ -48,8 +48,10 @@ type node struct {
 	*Grantor
 }
 
-func (w *world) node(name string) node {
-	n := w.Node(name)
+func (w *world) node(name string) node { return w.nodeBehind(name, nil) }
+
+func (w *world) nodeBehind(name string, turnstile *wire.Turnstile) node {
+	n := w.NodeBehind(name, turnstile)
 	g := NewGrantor(GrantorOptions{
 		Server: n.Server, Clock: clock.Virtual{}, Random: ident.SeededRandom(w.seeds.Add(1)), MaxLeases: w.maxLeases,
 		Addr: n.Addr, Nodes: func() []string { return threeNodes },
@@ -144,8 +146,9 @@ type cachedVersion struct {
 
 type reader struct {
 	*Holder
-	w    *world
-	name string
+	w         *world
+	name      string
+	crowdSize atomic.Int64
 
 	mu    sync.Mutex
 	cache map[fsop.Key]cachedVersion
@@ -161,6 +164,7 @@ func (w *world) readerOn(name string, client *wire.Client, id ident.Client, obse
 	r := &reader{w: w, name: name, cache: map[fsop.Key]cachedVersion{}}
 	r.Holder = NewHolder(HolderOptions{
 		ID: id, Client: client, Routes: r, Clock: clock.Virtual{}, Drop: r.drop, Observer: observer,
+		Crowd: func() int { return int(r.crowdSize.Load()) },
 	})
 	w.Cleanup(r.Close)
 	return r
