@@ -154,6 +154,13 @@ func (s *Segment) Replica(volume ident.Volume) *Replica {
 	return nil
 }
 
+// OwnsOpenSegment reports whether a process may still serve any shard.
+func (c *Config) OwnsOpenSegment(boot ident.Boot) bool {
+	return slices.ContainsFunc(c.Shards, func(shard Shard) bool {
+		return slices.ContainsFunc(shard.Segments, func(s Segment) bool { return !s.Closed && s.Owner == boot })
+	})
+}
+
 // InOpenSegment reports whether any shard's writes, or a takeover, could still wait for the volume.
 func (c *Config) InOpenSegment(volume ident.Volume) bool {
 	return slices.ContainsFunc(c.Shards, func(shard Shard) bool {

@@ -43,11 +43,11 @@ func (m *Member) pollAfterHangUp(addr string) {
 }
 
 // noteRefusal takes a node for dead if it answered until just now. It then polls the rest at once, since the node may have
-// been the planner.
+// been the planner. A leaver is expected to end, but only once it has given up its shards.
 func (m *Member) noteRefusal(n config.Node) {
 	m.mu.Lock()
 	p := m.peer(n.Boot)
-	news := m.watch.watching && !p.ended && p.heard && p.missed < relayTicks && !n.Leaving
+	news := m.watch.watching && !p.ended && p.heard && p.missed < relayTicks && (!n.Leaving || m.stored.OwnsOpenSegment(n.Boot))
 	if news {
 		p.ended, p.missed, p.seniorAt = true, deadTicks, 0
 		m.pollAll()

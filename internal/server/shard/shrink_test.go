@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
@@ -85,6 +86,33 @@ func TestASignalHurriesAShrinkThatIsUnderWay(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		w.within(notice/2, "the drain by signal", func() { w.must(w.Joined("n5").Quit(w.ctx)) })
+		w.must(<-drained)
+	})
+}
+
+func TestLooksGoOnAtOnceAfterALeaverIsKilledInAPreparedShrink(t *testing.T) {
+	const shards = 48
+	simulate(t, simcluster.Options{Seed: 2, Shards: shards, Bucket: &bucket.MemoryOptions{MinLatency: 20 * time.Millisecond}}, func(w world) {
+		folders := w.folderPerShard(w.client("artist"), shards)
+		_, stop := w.busyNight()
+		defer stop()
+		c, drained := w.client("looker"), make(chan error)
+		go func() { drained <- w.Admin().Drain(w.ctx, nil, "n3", "n4", "n5") }()
+		for _, name := range w.Names(simcluster.AllNodes) {
+			for !w.Joined(name).Config().NodeByName("n5").Leaving && w.ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		if now := w.Joined("n0").Config(); !now.OwnsOpenSegment(now.NodeByName("n5").Boot) {
+			t.Error("the leaver has no shard left")
+		}
+		w.Crash("n5", true)()
+		w.within(time.Second, "the looks", func() {
+			for _, folder := range folders {
+				_, err := c.Lookup(w.ctx, folder, "missing")
+				w.must(err)
+			}
+		})
 		w.must(<-drained)
 	})
 }
