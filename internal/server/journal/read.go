@@ -72,9 +72,12 @@ func (s *Service) fetchPayloads(ctx context.Context, req fetchRequest) ([]volume
 	return records, err
 }
 
-// Replay calls fn for each record after the last checkpoint, in order. Call it before the first Append.
+// Replay calls fn for each record after the last checkpoint, in order. It leaves out those that Sift has found to be
+// overwritten. Call it before the first Append.
 func (l *Log) Replay(ctx context.Context, fn func(pos ident.Pos, header []byte) error) error {
 	defer l.service.setWaiting(l.id, "")
+	var segment config.SegmentID
+	var known sifted // of that segment
 	for pos, last := l.LastCheckpoint().Through+1, l.Committed(); pos <= last; {
 		if pos = pastSkips(l.earlier, pos-1) + 1; pos > last {
 			break
@@ -83,7 +86,14 @@ func (l *Log) Replay(ctx context.Context, fn func(pos ident.Pos, header []byte) 
 		if err != nil {
 			return err
 		}
-		req.Bytes, req.HeaderOnly = replayBytes, true
+		if req.Segment != segment {
+			segment, known = req.Segment, l.service.takeSifted(req.Segment, req.Last)
+		}
+		if !known.narrow(&req) {
+			pos = known.last + 1
+			continue
+		}
+		pos, req.Bytes, req.HeaderOnly = req.First, replayBytes, true
 		records, err := l.fetchVital(ctx, req)
 		if err != nil {
 			return fmt.Errorf("replay shard %d from position %d: %w", l.id.Shard, pos, err)
@@ -92,7 +102,7 @@ func (l *Log) Replay(ctx context.Context, fn func(pos ident.Pos, header []byte) 
 			if err := fn(pos, record.Header); err != nil {
 				return err
 			}
-			pos++
+			pos = req.after(pos)
 		}
 	}
 	return nil

@@ -38,6 +38,7 @@ type replica struct {
 	// These are as in Standby. consentedIn is zero unless the latest mark lets the segment's successor wake.
 	consentedIn  uint64
 	checkpointed ident.Pos
+	sieve        *sieve // nil unless this node stands by, and the log has grown long
 
 	lackedRoom bool // its next record has been refused, since the volume was full
 

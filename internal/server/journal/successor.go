@@ -150,9 +150,17 @@ type Standby struct {
 
 // noteConsent follows each mark that the replica takes.
 func (r *replica) noteConsent(m *mark) {
+	if m.Consent != given || m.Checkpoint.Through != r.checkpointed {
+		r.sieve = nil
+	}
 	if r.consentedIn, r.checkpointed = cmp.Or(r.consentedIn, m.Number), m.Checkpoint.Through; m.Consent != given {
 		r.consentedIn = 0
 	}
+}
+
+// standsBy reports whether the successor of a replica's segment is this node's, and may wake. The caller holds mu.
+func (s *Service) standsBy(r *replica) bool {
+	return r.consentedIn != 0 && r.segment.Successor.Owner == s.options.Self
 }
 
 // Standbys returns them all, in order of shard.
@@ -160,8 +168,8 @@ func (s *Service) Standbys() (all []Standby) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range s.replicas {
-		if next := r.segment.Successor; r.consentedIn != 0 && next.Owner == s.options.Self {
-			all = append(all, Standby{config.SegmentID{Shard: r.id.Shard, Epoch: next.Epoch}, r.consentedIn, r.checkpointed})
+		if s.standsBy(r) {
+			all = append(all, Standby{config.SegmentID{Shard: r.id.Shard, Epoch: r.segment.Successor.Epoch}, r.consentedIn, r.checkpointed})
 		}
 	}
 	slices.SortFunc(all, func(a, b Standby) int { return cmp.Compare(a.Shard, b.Shard) })

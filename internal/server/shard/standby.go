@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +14,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/journal"
+	"github.com/shoal-fs/shoal/internal/server/namespace"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	consentLingers = 3 * time.Second
 	// announceEvery is how often the other nodes are reminded of the shards that are served here unknown to the configuration.
 	announceEvery = time.Second
+	// siftedShare is the part of the overlays' memory that a standby may take beside them, for the keys of other nodes' logs.
+	siftedShare = 8
 )
 
 var workingSetMethod = wire.Method[workingSetPage, workingSetPage]{ID: 607, Name: "read-working-set", Role: creds.Node, Lane: wire.Background}
@@ -34,6 +39,7 @@ type standby struct {
 	announced    int  // It counts the shards of the last announcement.
 	announcedAt  clock.Instant
 
+	sifting atomic.Bool
 	copying *semaphore.Weighted
 	// copied has the working sets that are here or on their way. The host's mu guards it.
 	copied map[ident.Shard]journal.Standby
@@ -87,6 +93,17 @@ func (s *standby) standBy() {
 	}
 	s.host.mu.Unlock()
 	s.host.Journal.Forsaken(dormant, s.wake)
+	if len(dormant) > 0 && !s.sifting.Swap(true) {
+		s.host.goroutines.Go(s.sift)
+	}
+}
+
+// sift spares a successor most of the replay of a log that has grown long.
+func (s *standby) sift() {
+	defer s.sifting.Store(false)
+	s.host.Journal.Sift(func(header []byte, each func(string)) error {
+		return namespace.Replay(header, func(key string, _ []byte) { each(key) })
+	}, cmp.Or(s.host.OverlayBytes, fullNodeOverlayBytes.Value())/siftedShare)
 }
 
 // mayWake reports whether a segment is still dormant, and the planner has neither replaced it nor begun a stop. The caller
