@@ -24,8 +24,8 @@ func TestASuccessorReplaysLittleOfALongLogAndGetsTheSameState(t *testing.T) {
 		room        int64
 		least, most int
 	}{
-		"there is room":   {1 << 20, 0, records / 10},
-		"it runs out": {1, records, rounds * records},
+		"there is room": {1 << 20, 0, records / 10},
+		"it runs out":   {1, records, rounds * records},
 	} {
 		apart.run(t, func(w *world) {
 			first, random := w.takeover("r0", replicas), ident.SeededRandom(1)
