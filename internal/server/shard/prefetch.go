@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -33,6 +35,10 @@ const (
 	// prefetchPages is how much of a folder's listing is gone through for its small files. For metadata it is one page.
 	prefetchPages = 8
 
+	// Going through a small file costs its owner and its cache node about 40 µs, even if it is cached already. A node's
+	// prefetches go through so many in a second, and may save up for one folder's.
+	filesAheadPerSecond, filesAheadAtOnce = 4096, prefetchPages * fsop.MaxDirPage
+
 	prefetchesAtOnce = 512
 	prefetchTimeout  = 5 * time.Second
 )
@@ -45,6 +51,7 @@ var (
 // prefetches is what a node remembers of its folders' prefetches. A folder that loses its place to another starts afresh.
 type prefetches struct {
 	running atomic.Int32
+	files   *rate.Limiter
 
 	mu      sync.Mutex
 	folders [watchedDirs]folderPrefetch
@@ -67,6 +74,14 @@ func (p *prefetches) with(folder ident.Ino, decide func(*folderPrefetch) bool) b
 	return decide(f)
 }
 
+// mayGoThrough charges for small files before any work on them. It allows a debt, so that large folders get their turn too.
+func (p *prefetches) mayGoThrough(files int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	return p.files.TokensAt(now) > 0 && p.files.ReserveN(now, min(files, filesAheadAtOnce)).OK()
+}
+
 // lapsed reports whether the time has come, and if so puts it off by coldFor.
 func lapsed(until *clock.Instant, now clock.Instant) bool {
 	if now < *until {
@@ -77,6 +92,7 @@ func lapsed(until *clock.Instant, now clock.Instant) bool {
 }
 
 func (h *Host) servePrefetches() {
+	h.prefetches.files = rate.NewLimiter(filesAheadPerSecond, filesAheadAtOnce)
 	handle(h, prefetchMethod, func(r *prefetchRequest) ident.Shard { return r.Shard }, (*owner).prefetch)
 	handle(h, fsop.Preload, func(r *fsop.PreloadRequest) ident.Shard { return r.Shard }, preload)
 	handle(h, coldReadMethod, func(r *coldRead) ident.Shard { return r.Folder.Shard() }, (*owner).noteColdRead)
@@ -177,7 +193,7 @@ func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, er
 	for _, folder := range r.Folders {
 		o.prefetchFolder(folder, r.Budget)
 	}
-	if len(r.Files) > 0 {
+	if len(r.Files) > 0 && (r.Budget.Bytes == 0 || o.host.prefetches.mayGoThrough(len(r.Files))) {
 		o.spawnPrefetch(func(ctx context.Context) error {
 			small, err := o.loadFiles(ctx, r.Files)
 			if r.Budget.Bytes > 0 {
@@ -192,6 +208,9 @@ func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, er
 // prefetchFolder spends a budget on a folder's own entries, and shares what is left among its subfolders.
 func (o *owner) prefetchFolder(folder ident.Ino, budget prefetchBudget) {
 	o.spawnPrefetch(func(ctx context.Context) error {
+		if budget.Bytes > 0 && !o.host.prefetches.mayGoThrough(1) {
+			return nil
+		}
 		local, others, err := o.entriesAhead(ctx, folder, budget)
 		if err != nil {
 			return err
@@ -202,6 +221,9 @@ func (o *owner) prefetchFolder(folder ident.Ino, budget prefetchBudget) {
 			o.share(ctx, &sharing, others, budget)
 			_, err = o.loadFiles(ctx, local)
 			return err
+		}
+		if !o.host.prefetches.mayGoThrough(len(local)) {
+			return nil
 		}
 		small, err := o.loadFiles(ctx, local)
 		fitting := 0

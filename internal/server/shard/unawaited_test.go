@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -38,6 +39,43 @@ func TestNodesThatLoadWhatWasHotFetchNoOtherFiles(t *testing.T) {
 		}
 		if loaded < hot || others > 0 {
 			t.Errorf("the nodes loaded %d hot files, and %d others", loaded, others)
+		}
+	})
+}
+
+func TestTwoColdReadsDoNotMakeANodeGoThroughAWholeTreeAtOnce(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 75, Shards: 1}, func(w world) {
+		const folders, each = 22, 500
+		c, lasts := w.client("writer"), make([]ident.Ino, folders)
+		var jobs sync.WaitGroup
+		for d := range folders {
+			jobs.Go(func() {
+				dir := w.create(c, ident.Root, fmt.Sprint(d), syscall.S_IFDIR)
+				for i := range each {
+					lasts[d] = w.create(c, dir, fmt.Sprint(i), syscall.S_IFREG)
+					w.write(c, lasts[d], 0, []byte("tiny"))
+				}
+			})
+		}
+		jobs.Wait()
+		c = w.chill("reader", nil)
+		for _, ino := range lasts[:2] {
+			_, _, err := c.Stat(w.ctx, ino) // so that the read goes to a cache
+			w.must(err)
+			jobs.Go(func() {
+				f := c.Open(ino)
+				defer f.Close()
+				w.expect(f, []byte("tiny"))
+			})
+		}
+		jobs.Wait()
+		time.Sleep(time.Minute)
+		var fetched uint64
+		for _, name := range w.Names(simcluster.AllNodes) {
+			fetched += w.Joined(name).Stats().Cache.Neighbours
+		}
+		if fetched < folders*each/2 || fetched >= (folders-2)*each {
+			t.Errorf("%d files of %d were fetched ahead", fetched, folders*each)
 		}
 	})
 }
