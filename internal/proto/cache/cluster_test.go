@@ -43,6 +43,7 @@ type cluster struct {
 	chunks  sync.Map // number to chunk.Summed
 	places  sync.Map // chunk.Name to chunk.Location, or to the chunk.Summed of a dirty chunk
 	locates atomic.Int64
+	queued  sync.Map // has the numbers of the nodes at which clients queue
 }
 
 const nodeMemory = 64 << 20
@@ -119,6 +120,7 @@ func (c *cluster) grow(count int) {
 		service := NewService(Options{
 			Self: ident.NodeName(host), Zone: zoneOf(n), Local: openLocal(c.t, local), Tier: c.newTier(),
 			Router: router, Server: server, Peers: peers, Bucket: c.lists,
+			ClientsQueued: func() bool { _, queued := c.queued.Load(n); return queued },
 		})
 		c.serve(host, server)
 		c.t.Cleanup(service.Close)

@@ -192,7 +192,7 @@ func (w *warmer) load(ctx context.Context, chunks []hotChunk, afterShrink bool) 
 	}
 }
 
-// awaitCalm leaves a new node's processors and disk to the shards that are arriving, and to their clients.
+// awaitCalm leaves a new node's processors and disk to the shards that are arriving, and to clients.
 func (w *warmer) awaitCalm(ctx context.Context, began time.Time) error {
 	later := time.Duration(xxh3.HashString(string(w.self.name)) % uint64(startsSpread))
 	for moved := w.moved.Load(); moved != nil; moved = w.moved.Load() {
@@ -201,6 +201,11 @@ func (w *warmer) awaitCalm(ctx context.Context, began time.Time) error {
 			break
 		}
 		if err := clock.Sleep(ctx, left); err != nil {
+			return err
+		}
+	}
+	for w.GivesWay() {
+		if err := clock.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}
 	}

@@ -146,3 +146,24 @@ func TestLoadingWaitsWhileShardsMove(t *testing.T) {
 		}
 	})
 }
+
+func TestLoadingWaitsWhileClientsQueue(t *testing.T) {
+	withCluster(t, 3, func(t *testing.T, c *cluster, _ *Reader) {
+		const hot = 12
+		c.flush(0, hot, 256<<10)
+		f := c.newFarm()
+		f.tiles(150, f.among(hot))
+		time.Sleep(saveEvery)
+		c.vanish(0, 3)
+		gets := c.bucket.Stats().Gets
+		c.queued.Store(3, true)
+		c.grow(3)
+		if time.Sleep(2 * longestStandstill); c.bucket.Stats().Gets-gets != 2*hot {
+			t.Errorf("%d chunks were loaded while clients queued at one node of three", c.bucket.Stats().Gets-gets)
+		}
+		c.queued.Clear()
+		if time.Sleep(time.Minute); c.bucket.Stats().Gets-gets != 3*hot {
+			t.Errorf("%d chunks were loaded in the end", c.bucket.Stats().Gets-gets)
+		}
+	})
+}

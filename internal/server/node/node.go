@@ -359,6 +359,7 @@ func (n *Node) connectParts(o Options, boot ident.Boot) (peers *wire.Client, err
 	})
 	p.cache = cache.NewService(cache.Options{
 		Self: o.Name, Zone: o.Zone, Local: p.local, Tier: p.tier, Router: p.router, Server: p.server, Peers: peers, Log: o.Log, InsertBytes: o.BacklogBytes,
+		ClientsQueued: func() bool { return p.server.QueuedWithin(time.Second) },
 		WithoutBucket: func() bool { return n.member.WithoutBucket() }, Bucket: o.Bucket, Cluster: o.Credential.Cluster(),
 	})
 	n.onClose(p.cache.Close)

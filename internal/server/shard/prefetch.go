@@ -75,7 +75,11 @@ func (p *prefetches) with(folder ident.Ino, decide func(*folderPrefetch) bool) b
 }
 
 // mayGoThrough charges for small files before any work on them. It allows a debt, so that large folders get their turn too.
-func (p *prefetches) mayGoThrough(files int) bool {
+func (h *Host) mayGoThrough(files int) bool {
+	if h.Cache.GivesWay() {
+		return false
+	}
+	p := &h.prefetches
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -193,7 +197,7 @@ func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, er
 	for _, folder := range r.Folders {
 		o.prefetchFolder(folder, r.Budget)
 	}
-	if len(r.Files) > 0 && (r.Budget.Bytes == 0 || o.host.prefetches.mayGoThrough(len(r.Files))) {
+	if len(r.Files) > 0 && (r.Budget.Bytes == 0 || o.host.mayGoThrough(len(r.Files))) {
 		o.spawnPrefetch(func(ctx context.Context) error {
 			small, err := o.loadFiles(ctx, r.Files)
 			if r.Budget.Bytes > 0 {
@@ -208,7 +212,7 @@ func (o *owner) prefetch(_ context.Context, r *prefetchRequest) (*wire.Empty, er
 // prefetchFolder spends a budget on a folder's own entries, and shares what is left among its subfolders.
 func (o *owner) prefetchFolder(folder ident.Ino, budget prefetchBudget) {
 	o.spawnPrefetch(func(ctx context.Context) error {
-		if budget.Bytes > 0 && !o.host.prefetches.mayGoThrough(1) {
+		if budget.Bytes > 0 && !o.host.mayGoThrough(1) {
 			return nil
 		}
 		local, others, err := o.entriesAhead(ctx, folder, budget)
@@ -222,7 +226,7 @@ func (o *owner) prefetchFolder(folder ident.Ino, budget prefetchBudget) {
 			_, err = o.loadFiles(ctx, local)
 			return err
 		}
-		if !o.host.prefetches.mayGoThrough(len(local)) {
+		if !o.host.mayGoThrough(len(local)) {
 			return nil
 		}
 		small, err := o.loadFiles(ctx, local)
