@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,8 +22,10 @@ func TestAPrefetchGivesWayToQueuedClients(t *testing.T) {
 			c.services[sender].Prefetch(t.Context(), 0, entries)
 			time.Sleep(time.Second)
 			for n := range files {
-				if want := queuedAt != sender && queuedAt != c.holder(n); c.arrived(n) != want {
-					t.Errorf("with clients queued at node %d, file %d for node %d has arrived: %v", queuedAt, n, c.holder(n), !want)
+				best := c.services[sender].placement().caching.best(placeHash(testName(n)), anyMember)
+				at := slices.IndexFunc(c.services, func(s *Service) bool { return s.self.name == best.name })
+				if want := queuedAt != sender && queuedAt != at; c.services[at].local.has(testName(n)) != want {
+					t.Errorf("with clients queued at node %d, file %d for node %d has arrived: %v", queuedAt, n, at, !want)
 				}
 			}
 		})
