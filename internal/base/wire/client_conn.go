@@ -86,6 +86,7 @@ type outcome struct {
 func newClientConn(addr string, clock clock.Clock, goroutines *sync.WaitGroup) *clientConn {
 	c := &clientConn{addr: addr, clock: clock, dialed: make(chan struct{}), calls: make(map[callID]*clientCall)}
 	c.goroutines, c.timeout, c.onTick = goroutines, callerTimeout, c.endOverdue
+	c.grid = clock.Grid()
 	c.stamp, c.noteStamp, c.onReassurance, c.onLateCall = c.deadline, c.noteReading, c.noteReassurance, c.noteLateCall
 	c.expectsReply = func() bool {
 		for _, call := range c.calls {

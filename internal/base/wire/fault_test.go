@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
@@ -44,6 +45,20 @@ func TestSilentPeerIsNoticed(t *testing.T) {
 				f.Net.Resume("n")
 				f.within(10*time.Millisecond, f.mustEcho)
 			})
+		})
+	}
+}
+
+func TestTheGridDoesNotChangeWhenASilentPeerIsGivenUp(t *testing.T) {
+	for offset := time.Duration(0); offset < clock.GridStep; offset += clock.GridStep / 5 {
+		simulate(t, func(f *fixture) {
+			f.mustEcho()
+			time.Sleep(time.Minute + offset)
+			f.Net.Cut("c", "n")
+			began := time.Now()
+			if f.wantCode(f.echo(f.client), wire.Unreachable, "no answer"); time.Since(began) != 3*time.Second {
+				f.Errorf("%v off the grid, it took %v", offset, time.Since(began))
+			}
 		})
 	}
 }

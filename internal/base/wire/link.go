@@ -17,6 +17,7 @@ type link struct {
 	goroutines *sync.WaitGroup // counts the reading goroutine for as long as the link is open
 	workers    *workers
 	timeout    timeout
+	grid       clock.Grid
 	flow       *flowMeter
 	// expectsReply reports whether a call is open that does not linger. mu is held.
 	expectsReply func() bool
@@ -70,9 +71,10 @@ type link struct {
 	room        chan struct{} // closed when queued is taken; nil unless somebody waits
 	watch       *time.Timer
 	watching    bool
-	silent      int  // ticks
-	excused     int  // ticks of silence that have not been counted
-	gaveUp      bool // a caller has given up since the last tick and the last reply
+	shift       time.Duration // by which the coming tick has been moved onto the grid
+	silent      int           // ticks
+	excused     int           // ticks of silence that have not been counted
+	gaveUp      bool          // a caller has given up since the last tick and the last reply
 }
 
 // close ends the link, unless it has ended, and returns the first cause. The reading goroutine then ends its calls.

@@ -38,10 +38,12 @@ func (l *link) startWatch() {
 	l.watching, l.silent = true, 0
 	l.heard.Store(false)
 	l.ponged.Store(false)
-	if l.watch == nil {
-		l.watch = time.AfterFunc(watchTick, l.tick)
+	// Most watches end at their first tick, so that shares a wake-up. The second makes up for the shift, before any silence counts.
+	first := l.grid.Round(watchTick)
+	if l.shift = first - watchTick; l.watch == nil {
+		l.watch = time.AfterFunc(first, l.tick)
 	} else {
-		l.watch.Reset(watchTick)
+		l.watch.Reset(first)
 	}
 }
 
@@ -63,8 +65,9 @@ func (l *link) tick() {
 	l.watching = l.failure == nil && (silent > 0 || l.gaveUp || l.expectsReply())
 	l.gaveUp = false
 	if l.watching {
-		l.watch.Reset(watchTick)
+		l.watch.Reset(watchTick - l.shift)
 	}
+	l.shift = 0
 	l.mu.Unlock()
 	if l.onTick != nil {
 		l.onTick()

@@ -70,7 +70,7 @@ func newServerConn(s *Server, conn net.Conn) *serverConn {
 	c.socket, c.heldByHost = newSocket(conn), s.heldByHost.of(conn.RemoteAddr())
 	c.socket.beforeWait, c.socket.reassure = c.sendPosted, c.reassure
 	c.tls = tls.Server(c.socket, s.tls)
-	c.goroutines, c.workers, c.timeout, c.flow = &s.goroutines, &s.workers, serverTimeout, &s.flow
+	c.goroutines, c.workers, c.timeout, c.grid, c.flow = &s.goroutines, &s.workers, serverTimeout, s.clock.Grid(), &s.flow
 	c.stamp, c.noteStamp, c.isBehind = s.clock.Now, c.noteFrame, c.hasFallenBehind
 	c.ctx = context.WithValue(context.Background(), connKey{}, c)
 	c.expectsReply = func() bool {
