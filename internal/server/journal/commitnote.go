@@ -3,7 +3,6 @@ package journal
 import (
 	"encoding/binary"
 
-	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/volume"
@@ -12,45 +11,33 @@ import (
 // A takeover that is lost without a trace may have replaced any record but the committed ones. So that a salvage knows those
 // after a power cut too, a volume notes how far each open segment is committed. Nothing waits for the note, and no takeover reads it.
 
-// noteCommitsAfter is how long the news of a commit waits for more, so that one small write has it all.
-const noteCommitsAfter = heartbeatInterval
-
 // commitStream has no records. Its note has a shard, an epoch and a position for each segment, as varints. No segment has its
 // epoch, so 0.6.0 drops it.
 var commitStream = volume.StreamID{}
 
 // hearCommitted takes the owner's word. The caller holds mu.
 func (s *Service) hearCommitted(r *replica, committed ident.Pos) {
-	if committed <= r.committed {
-		return
-	}
-	r.committed = committed
-	select {
-	case s.commitsHeard <- struct{}{}:
-	default:
+	if committed > r.committed {
+		r.committed, s.commitsHeard = committed, true
 	}
 }
 
-func (s *Service) runCommitNotes() {
-	for {
-		select {
-		case <-s.commitsHeard:
-		case <-s.ctx.Done():
-			return
-		}
-		if clock.Sleep(s.ctx, noteCommitsAfter) != nil {
-			return
-		}
-		if RuleNoteCommits.Kept() && s.noteCommits() {
-			s.volume.SyncThen(func(error) {}) // A volume that fails stops, and says why.
-		}
+// Probe is the volume's. It is called several times a second in any case, so it carries the note, which then needs no sync of its own.
+func (s *Service) Probe(done func(error)) {
+	if RuleNoteCommits.Kept() {
+		s.noteCommits()
 	}
+	s.volume.Probe(done)
 }
 
-// noteCommits reports whether it has queued a new note. That keeps what an earlier boot has noted of the segments that are still open.
-func (s *Service) noteCommits() bool {
+// noteCommits queues a new note if there is news. That keeps what an earlier boot has noted of the segments that are still open.
+func (s *Service) noteCommits() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.commitsHeard {
+		return
+	}
+	s.commitsHeard = false
 	noted, news := s.notedCommits(), false
 	var note []byte
 	for id, r := range s.replicas {
@@ -61,11 +48,10 @@ func (s *Service) noteCommits() bool {
 			news = news || committed > noted[id]
 		}
 	}
-	if !news {
-		return false
+	if news {
+		s.volume.Trim(commitStream, 0)
+		_ = s.volume.SetNote(commitStream, note) // One that is too long leaves the last standing, which is still true.
 	}
-	s.volume.Trim(commitStream, 0)
-	return s.volume.SetNote(commitStream, note) == nil
 }
 
 // notedCommits undoes noteCommits.

@@ -74,7 +74,6 @@ type Service struct {
 	reads                                stall.Guard   // of the volume, by those who can ask another replica
 	catchUpTurn, repairTurn, ownReadTurn chan struct{} // semaphores
 	flushTurns                           flushTurns
-	commitsHeard                         chan struct{} // wakes runCommitNotes
 
 	mu       sync.Mutex // guards the rest, and the replicas and senders
 	replicas map[config.SegmentID]*replica
@@ -87,6 +86,7 @@ type Service struct {
 	waiting       map[config.SegmentID]string
 	void          map[config.SegmentID]ident.Epoch // by the takeover of that epoch
 	spoilt        map[config.SegmentID]bool        // as in config.Segment, until the configuration says so
+	commitsHeard  bool                             // since the last note
 	beats         uint64
 	doubted       []*peer // that have yet to answer a heartbeat
 }
@@ -109,16 +109,15 @@ func New(o Options) (*Service, error) {
 	s := &Service{
 		options: o, volume: o.Volume, clock: o.Clock, booted: o.Clock.Now(),
 		catchUpTurn: make(chan struct{}, maxCatchUps), repairTurn: make(chan struct{}, maxRepairs),
-		flushTurns:   newFlushTurns(),
-		ownReadTurn:  make(chan struct{}, ownReadsAtOnce),
-		commitsHeard: make(chan struct{}, 1),
-		senders:      map[ident.Boot]*sender{},
-		peers:        map[ident.Volume]*peer{},
-		logs:         map[*Log]struct{}{},
-		written:      map[ident.Shard]ident.Epoch{},
-		waiting:      map[config.SegmentID]string{},
-		void:         map[config.SegmentID]ident.Epoch{},
-		spoilt:       map[config.SegmentID]bool{},
+		flushTurns:  newFlushTurns(),
+		ownReadTurn: make(chan struct{}, ownReadsAtOnce),
+		senders:     map[ident.Boot]*sender{},
+		peers:       map[ident.Volume]*peer{},
+		logs:        map[*Log]struct{}{},
+		written:     map[ident.Shard]ident.Epoch{},
+		waiting:     map[config.SegmentID]string{},
+		void:        map[config.SegmentID]ident.Epoch{},
+		spoilt:      map[config.SegmentID]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.admission.clock = o.Clock
@@ -133,7 +132,6 @@ func New(o Options) (*Service, error) {
 	extractMethod.Handle(o.Server, s.handleFetch)
 	o.Peers.OnSilence(s.noteSilence)
 	s.spawn(s.runHeartbeats)
-	s.spawn(s.runCommitNotes)
 	s.spawn(s.runMender)
 	s.spawn(s.runScrubber)
 	return s, nil

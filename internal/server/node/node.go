@@ -246,7 +246,7 @@ func (n *Node) start(ctx context.Context, o Options) error {
 	n.onClose(n.member.Close)
 	n.startCutter(&o)
 	n.parts.prober.Start(probe.Options{
-		Self: boot, Config: n.member.Config, Sync: n.parts.volume.Probe, Echo: n.parts.router.Probe,
+		Self: boot, Config: n.member.Config, Sync: n.parts.journal.Probe, Echo: n.parts.router.Probe,
 		CacheLatency: n.parts.local.DiskLatency, Bucket: o.Bucket, Grid: o.Clock.Grid(), Random: o.Random, Log: o.Log,
 		Name: o.Name, Ask: n.parts.askTrial, FailingPut: n.parts.tier.FailingPut, ThrottledPut: n.parts.tier.ThrottledPut, Overdue: n.parts.tier.Overdue,
 		Passed: n.parts.tier.RetryOvertaken, Retransmissions: n.parts.peers.Retransmissions,
