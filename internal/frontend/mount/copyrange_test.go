@@ -17,6 +17,8 @@ func TestACopyWithinAMountGoesInLargeWrites(t *testing.T) {
 	text := randomText(1, 8*fusedev.MaxIO+5)
 	m.write("from", text)
 	to := m.open("to", os.O_RDWR|os.O_CREATE)
+	wantEqual(t, "the block size of an empty file", int(m.stat("to").Blksize), 1<<20)
+	wantEqual(t, "the block size of a file with bytes", int(m.stat("from").Blksize), 64<<10)
 	m.read()
 	must(t, exec.Command("cp", m.path("from"), m.path("to")).Run())
 	if commits := m.read().Cost.Commits; commits > 32 { // The kernel's own pieces would take 129.
