@@ -3,9 +3,11 @@ package tier
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -207,5 +209,39 @@ func TestAWalkThatAnothersDamageEndsFindsNoneOfItsOwn(t *testing.T) {
 		if damage, err := s.Snapshot().Walk(ctx, "", "", func(string, []byte) {}); err == nil || len(damage) > 0 {
 			t.Errorf("the walk finds %+v, with the error %v", damage, err)
 		}
+		if damage, err := s.Snapshot().WalkAll(ctx, func(string, []byte) {}); err == nil || len(damage) > 0 {
+			t.Errorf("the walk of all finds %+v, with the error %v", damage, err)
+		}
 	}
+}
+
+func TestAWalkOfAllFindsTheSameKeysAndDamageSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, b := t.Context(), bucket.NewMemory(slowBucket)
+		options := Options{RunBytes: 16 << 10}
+		s, manifest := filled(t, newTier(b, options), 6000)
+		runs := s.Runs()
+		if len(runs) < 3*runsAtOnce {
+			t.Fatalf("there are only %d runs", len(runs))
+		}
+		check(t, s.tier.Delete(ctx, testShard, runs[5:6]))
+		flipBit(t, b, runs[9], 100)
+		options.ReadOnly = true
+		cold := must(newTier(b, options).Open(ctx, testShard, 2, manifest)).Snapshot()
+
+		var inTurn, atOnce []string
+		began := time.Now()
+		want := must(cold.Walk(ctx, "", "", func(key string, value []byte) { inTurn = append(inTurn, key+string(value)) }))
+		slow := time.Since(began)
+		got := must(cold.WalkAll(ctx, func(key string, value []byte) { atOnce = append(atOnce, key+string(value)) }))
+		if quick := time.Since(began) - slow; quick > slow/2 {
+			t.Errorf("it took %v, and the other walk %v", quick, slow)
+		}
+		if len(inTurn) == 0 || !slices.Equal(atOnce, inTurn) {
+			t.Errorf("it gives %d keys, and the other walk %d", len(atOnce), len(inTurn))
+		}
+		if len(want) != 2 || fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("it finds %+v, and the other walk %+v", got, want)
+		}
+	})
 }

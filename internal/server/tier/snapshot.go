@@ -6,8 +6,11 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/wire"
+	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
 // Snapshot is a store's content at one moment. Its holder must keep its runs from being deleted.
@@ -64,7 +67,44 @@ func lossIn(damage []RunDamage) error {
 
 // Walk calls fn in order for each key with from <= key < to. It reads each run from the bucket, past all caches, checks
 // all of it, and holds one run of each level at a time. Within damage that is not mended, keys may be missing or outdated.
-func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string, value []byte)) (damage []RunDamage, _ error) {
+func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string, value []byte)) ([]RunDamage, error) {
+	return s.walk(ctx, from, to, s.inspect, fn)
+}
+
+// runsAtOnce bounds the runs that one WalkAll is fetching.
+const runsAtOnce = 8
+
+// WalkAll is a Walk of all keys for a caller that keeps them. It holds every run, and so need not wait for them one by one.
+func (s *Snapshot) WalkAll(ctx context.Context, fn func(key string, value []byte)) ([]RunDamage, error) {
+	type inspected struct {
+		blocks []block
+		damage []RunDamage
+	}
+	all := map[chunk.Object]*inspected{}
+	group, fetching := errgroup.WithContext(ctx)
+	group.SetLimit(runsAtOnce)
+	for _, runs := range &s.Levels {
+		for i := 0; i < len(runs) && fetching.Err() == nil; i++ {
+			one := new(inspected)
+			all[runs[i].Object] = one
+			group.Go(func() (err error) {
+				one.blocks, one.damage, err = s.inspect(fetching, &runs[i])
+				return err
+			})
+		}
+	}
+	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	return s.walk(ctx, "", "", func(_ context.Context, r *run) ([]block, []RunDamage, error) {
+		return all[r.Object].blocks, all[r.Object].damage, nil
+	}, fn)
+}
+
+// inspector answers as inspect does.
+type inspector func(context.Context, *run) ([]block, []RunDamage, error)
+
+func (s *Snapshot) walk(ctx context.Context, from, to string, inspect inspector, fn func(key string, value []byte)) (damage []RunDamage, _ error) {
 	if s.Catalog != nil && from == "" {
 		_, found, err := s.inspect(ctx, s.Catalog)
 		if err != nil {
@@ -78,7 +118,7 @@ func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string
 	}
 	entries := s.changes.cursor(from)
 	for _, runs := range &s.Levels {
-		entries.add(s.checkedCursor(ctx, runs.within(from, to), from, &damage))
+		entries.add(checkedCursor(ctx, inspect, runs.within(from, to), from, &damage))
 	}
 	err := entries.each(to, func(e entry) bool {
 		if len(e.value) > 0 {
@@ -90,12 +130,12 @@ func (s *Snapshot) Walk(ctx context.Context, from, to string, fn func(key string
 }
 
 // checkedCursor reads whole runs, and adds their damage to a list.
-func (s *Snapshot) checkedCursor(ctx context.Context, runs level, from string, damage *[]RunDamage) cursor {
+func checkedCursor(ctx context.Context, inspect inspector, runs level, from string, damage *[]RunDamage) cursor {
 	var blocks []block
 	return &levelCursor{runs: runs, from: from, read: func(r *run, _ index, i int) (_ block, err error) {
 		if i == indexBlock {
 			var found []RunDamage
-			blocks, found, err = s.inspect(ctx, r)
+			blocks, found, err = inspect(ctx, r)
 			if *damage, i = append(*damage, found...), len(blocks)-1; err != nil {
 				return block{}, err
 			}
