@@ -13,6 +13,14 @@ type row struct {
 	value []byte
 }
 
+// add takes the keys in order. It doubles the room, since append would copy millions of rows five times over.
+func (rows *sortedRows) add(key string, value []byte) {
+	if len(*rows) == cap(*rows) {
+		*rows = slices.Grow(*rows, len(*rows))
+	}
+	*rows = append(*rows, row{key, value})
+}
+
 func (rows sortedRows) seek(key string) (int, bool) {
 	return slices.BinarySearchFunc(rows, key, func(r row, key string) int { return cmp.Compare(r.key, key) })
 }

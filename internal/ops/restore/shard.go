@@ -108,13 +108,15 @@ func (p *Plan) roomFor(ctx context.Context, runs *tier.Snapshot) (release func()
 var errKeysLost = errors.New("some metadata cannot be read")
 
 // readState finds what the new tree needs of each pack. If it fails with errKeysLost, it has noted the flaws.
-func (s *shard) readState(ctx context.Context, needs *inventory) error {
+func (s *shard) readState(ctx context.Context, needs *inventory) (err error) {
 	auditor, rows := namespace.NewAuditor(s.id, new(audit.ShardReport), nil), sortedRows{}
-	take, snapshot := auditor.Take, s.plan.o.Source.snapshot
-	if snapshot != 0 {
-		take = func(key string, value []byte) { rows = append(rows, row{key, value}) }
+	var damage []tier.RunDamage
+	snapshot := s.plan.o.Source.snapshot
+	if snapshot == 0 {
+		damage, err = needs.snapshot.Walk(ctx, "", "", auditor.Take)
+	} else {
+		damage, err = needs.snapshot.WalkAll(ctx, rows.add)
 	}
-	damage, err := needs.snapshot.Walk(ctx, "", "", take)
 	for _, d := range damage {
 		if d.LosesKeys() {
 			s.plan.addFlaw(Flaw{Key: d.Key, What: describe(d.Cause), Metadata: true})
@@ -127,11 +129,11 @@ func (s *shard) readState(ctx context.Context, needs *inventory) error {
 	if needs.listed, err = packsIn(rows); err != nil {
 		return err
 	}
-	needs.packs, err = namespace.Extract(rows.walk, snapshot, func(key string, value []byte) {
-		if s.fresh != nil {
-			s.fresh.Set(key, value)
-		}
-	})
+	var set func(key string, value []byte)
+	if s.fresh != nil {
+		set = s.fresh.Set
+	}
+	needs.packs, err = namespace.Extract(rows.walk, snapshot, set)
 	return err
 }
 

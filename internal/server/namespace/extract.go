@@ -24,7 +24,7 @@ type Walk func(from, to string, fn func(key string, raw []byte)) error
 // extraction makes the state of a new shard from one snapshot. Its first failure ends all later walks.
 type extraction struct {
 	walk Walk
-	set  func(key string, value []byte)
+	set  func(key string, value []byte) // It is nil if nobody wants the state.
 	err  error
 
 	mark     Mark
@@ -41,6 +41,7 @@ type extraction struct {
 
 // Extract passes to set the state of a shard that has just the tree of one snapshot, and returns what that needs in each
 // pack. The state has no snapshots, locks, write leases, answers or orphans. The snapshot must need nothing of the log.
+// If set is nil, all is read and checked alike, and only the encoding is spared.
 func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) (map[chunk.Object][]Placement, error) {
 	x := &extraction{
 		walk: walk, set: set, named: map[ident.Ino]bool{}, projects: map[ident.Project]bool{}, users: map[string]int64{},
@@ -65,14 +66,17 @@ func Extract(walk Walk, number ident.Epoch, set func(key string, value []byte)) 
 	x.eachOf(classBank, x.bank)
 	x.eachOf(classClaim, x.claim)
 	x.summary.Used, x.summary.HasPieces = x.tally.tree, len(x.users) > 0
-	x.put(key(classSummary), &x.summary)
+	putRow(x, key(classSummary), x.summary)
 	return x.bases, x.err
 }
 
 func decoded[T any, P stored[T]](x *extraction, fn func(key string, value T)) func(string, []byte) {
+	var value, zero T // Each row would otherwise put one on the heap.
 	return func(key string, raw []byte) {
-		value, err := decode[T, P](key, raw)
-		if x.err = cmp.Or(x.err, err); err == nil {
+		value = zero
+		if _, err := P(&value).UnmarshalMsg(raw); err != nil {
+			x.err = cmp.Or(x.err, unreadable(key, err))
+		} else {
 			fn(key, value)
 		}
 	}
@@ -114,9 +118,21 @@ func (x *extraction) eachSeen(class byte, fn func(key string, raw []byte)) {
 	})
 }
 
-func (x *extraction) keep(key string, raw []byte) { x.set(strings.Clone(key), bytes.Clone(raw)) }
+func (x *extraction) keep(key string, raw []byte) {
+	if x.set != nil {
+		x.set(strings.Clone(key), bytes.Clone(raw))
+	}
+}
 
-func (x *extraction) put(key string, value msgp.Marshaler) { x.set(strings.Clone(key), encode(value)) }
+// putRow takes a copy, so that the caller's stays off the heap.
+func putRow[T any, P interface {
+	*T
+	msgp.Marshaler
+}](x *extraction, key string, value T) {
+	if x.set != nil {
+		x.set(strings.Clone(key), encode(P(new(value))))
+	}
+}
 
 func (x *extraction) need(name chunk.Name, at chunk.Location) {
 	x.bases[at.Pack] = append(x.bases[at.Pack], Placement{name, at})
@@ -131,7 +147,7 @@ func (x *extraction) inode(key string, node inode) {
 			x.projects[node.Project] = true
 		}
 		x.tally.add(&node)
-		x.put(key, &node)
+		putRow(x, key, node)
 		if node.IsDir() && node.Project != 0 {
 			x.resumeAdoption(key, &node)
 		}
@@ -143,10 +159,10 @@ func (x *extraction) resumeAdoption(key string, folder *inode) {
 	if !x.mark.Tagging && !slices.ContainsFunc(x.mark.Late, func(w write) bool { return w.Key == key }) {
 		return
 	}
-	x.set(QueuedFolder{folder.Project, folder.Ino}.key(), marker)
+	x.keep(QueuedFolder{folder.Project, folder.Ino}.key(), marker)
 	x.queued[folder.Project]++
 	if x.summary.Tagging++; folder.Ino == folder.Project.Top() {
-		x.set(QueuedFolder{Project: folder.Project}.key(), marker)
+		x.keep(QueuedFolder{Project: folder.Project}.key(), marker)
 		x.summary.Tagging++
 	}
 }
@@ -165,7 +181,7 @@ func (x *extraction) chunk(key string, c chunkState) {
 	for _, shared := range c.pieces(name.Index) {
 		x.users[pieceKey(shared)]++
 	}
-	x.put(key, &c)
+	putRow(x, key, c)
 }
 
 func (x *extraction) layer(key string, l Layer) {
@@ -175,13 +191,13 @@ func (x *extraction) layer(key string, l Layer) {
 	} else if x.users[pieceKey(name.Layer())] == 0 {
 		return
 	}
-	x.put(key, &l)
+	putRow(x, key, l)
 }
 
 func (x *extraction) piece(key string, p piece) {
 	if p.Users = x.users[key]; p.Users > 0 {
 		x.need(nameIn(key), p.Location)
-		x.put(key, &p)
+		putRow(x, key, p)
 	}
 }
 
@@ -195,9 +211,9 @@ func (x *extraction) pack(key string, use packUse) {
 		return
 	}
 	x.summary.PackedBytes, x.summary.LiveBytes = x.summary.PackedBytes+use.Stored, x.summary.LiveBytes+use.Live
-	x.put(key, &use)
+	putRow(x, key, use)
 	if queued := use.sparseKey(pack); queued != "" {
-		x.set(queued, marker)
+		x.keep(queued, marker)
 	}
 }
 
@@ -207,7 +223,7 @@ func (x *extraction) account(key string, a account) {
 	id := ident.Project(number(key, 0))
 	used := x.tally.projects[id]
 	x.summary.HasAccounts = true
-	x.put(key, &account{Used: used, Metered: a.Metered, Allowed: used, Shared: a.Shared, Queued: x.queued[id]})
+	putRow(x, key, account{Used: used, Metered: a.Metered, Allowed: used, Shared: a.Shared, Queued: x.queued[id]})
 }
 
 func (x *extraction) claim(key string, raw []byte) {
@@ -219,6 +235,6 @@ func (x *extraction) claim(key string, raw []byte) {
 
 func (x *extraction) bank(key string, raw []byte) {
 	if id := ident.Project(number(key, 0)); key == bankKey(id) && x.projects[id] {
-		decoded(x, func(key string, b bank) { x.put(key, &bank{Limit: b.Limit, SalvagedAt: ^ident.Pos(0)}) })(key, raw)
+		decoded(x, func(key string, b bank) { putRow(x, key, bank{Limit: b.Limit, SalvagedAt: ^ident.Pos(0)}) })(key, raw)
 	}
 }

@@ -101,7 +101,7 @@ func ExtractSelected(selected Walk, whole Map, snapshot ident.Epoch) (map[chunk.
 			return true
 		})
 	}
-	needs, err := Extract(walk, snapshot, func(string, []byte) {})
+	needs, err := Extract(walk, snapshot, nil)
 	x := &extraction{walk: walk, bases: needs, err: err}
 	x.eachOf(classBank, func(key string, raw []byte) {
 		if key == bankKey(ident.Project(number(key, 0))) {
