@@ -171,6 +171,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Suspicions about the gateways](leads-gateways.md). Which were real?
 - [Copying a tree whose ACLs cannot be kept](acls-in-a-migration.md). How are modes narrowed so that nobody gains a right?
 - [Importing and exporting a tree](import.md). How can 2 billion entries move in, when `rsync` would take 290 days?
+- [The memory of audits and jobs](memory-of-walks.md). How do `fsck` and clones keep within `--max-memory` on a tree of any size?
 - [Keeping a cold scan out of the jobs' way](cold-scans.md). Why did one `du` evict and block every other job of a node?
 - [Seeing what fills the tree](du-and-find.md). How do `du` and `find` walk 100,000 entries a second, and still give way?
 - [A backup that decodes only what has changed](quick-backups.md). How can it pass over old rows, and still know that it is whole?

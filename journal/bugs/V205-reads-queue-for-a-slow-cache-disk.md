@@ -30,3 +30,4 @@ What the disks cannot give now costs GETs, about 30 a second in that run. `statu
 ## Tests
 
 `cache.TestALongReadMissesIfTheDiskHasNoTurnForIt` and `TestASlowDiskStaysBusyAndRefusesTheRestAtOnce`.
+Both fail if no read is ever refused. The second also fails with the deadline alone, and the first if a read with no other source is refused.

@@ -21,3 +21,4 @@ A disk that needs a deeper queue than 32 gives such reads less than it could. Th
 ## Test
 
 `journal.TestACrowdAtASlowDiskBorrowsFewBuffersAndIsSentElsewhere`.
+It fails if `ReadOwn` takes no turn.
