@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
+	"github.com/shoal-fs/shoal/internal/frontend/mount/thread"
 	"github.com/shoal-fs/shoal/internal/ops/locate"
 	"github.com/shoal-fs/shoal/internal/ops/transfer"
 	"github.com/shoal-fs/shoal/internal/ops/trees"
@@ -79,7 +80,7 @@ type transferCommand struct {
 	job               transfer.Job
 	target            reach
 	share, list, zone string
-	verbose           bool
+	verbose, innerIDs bool
 }
 
 func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
@@ -92,6 +93,9 @@ func (c *transferCommand) complete(cmd *cobra.Command) *cobra.Command {
 	// This finds damage that has moved no change time. It is off, since it reads both trees whole.
 	// Turn it on for one pass before the source is given up. See "The switches" in journal/import.md.
 	flags.BoolVar(&c.job.Verify, "verify", false, "also read every file back, compare its bytes, and copy it again if they differ")
+	// This lets a container with ids of its own copy. It is off, since the host's mounts would give the copies to other users.
+	// Turn it on where the tree is mounted inside such containers. See journal/bugs/O230-an-import-in-a-user-namespace.md.
+	flags.BoolVar(&c.innerIDs, "inner-ids", false, "in a user namespace: accept that the tree has users and groups as that numbers them, and not as the host does")
 	flags.BoolVar(&c.job.DryRun, "dry-run", false, "change nothing, and print what would be changed; with --verify, fail if anything would")
 	flags.BoolVarP(&c.verbose, "verbose", "v", false, "print each change")
 	flags.StringVar(&c.share, "share", "", shareUsage)
@@ -144,9 +148,14 @@ func (c *transferCommand) configure(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
+var errOwnIDs = errors.New("this user namespace does not number users and groups as its host does, so the copies could go to the wrong ones. " +
+	"Run the command on the host. If the tree has this namespace's numbers, as when it is mounted in here, add --inner-ids")
+
 func (c *transferCommand) execute(cmd *cobra.Command, args []string) error {
 	if err := c.configure(cmd, args); err != nil {
 		return misuse(cmd, err)
+	} else if !c.innerIDs && !thread.HasHostsIDs() {
+		return errOwnIDs
 	}
 	began, counts := time.Now(), &c.job.Counts
 	err := c.target.inBackground(cmd, ident.Zone(c.zone), func() string { return describeTransfer(counts, began) }, func(ctx context.Context, as backgroundClient) (err error) {

@@ -3,6 +3,7 @@ package thread
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -67,6 +68,14 @@ func (id ID) User(uid, gid uint32) (user fsop.User, seen bool) {
 	gids, gidErr := id.read("gid_map")
 	user.CapUIDs, user.CapGIDs = mappedIDs(uids, outside), mappedIDs(gids, outside)
 	return user, err == nil && gidErr == nil
+}
+
+// HasHostsIDs reports whether this process's user namespace numbers every user and group as the one around it does.
+func HasHostsIDs() bool {
+	keeps := func(idMap []byte) bool { // A kernel with no user namespaces has no maps.
+		return idMap == nil || slices.Equal(mappedIDs(idMap, inside), []fsop.IDRange{{First: 0, Count: math.MaxUint32}})
+	}
+	return keeps(ownUIDMap()) && keeps(ownGIDMap())
 }
 
 // FromOutside returns the root of a rootless container as a mount outside sees it: as the one user who is mapped to it. Any other
