@@ -18,6 +18,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/ops/admin"
 	"github.com/shoal-fs/shoal/internal/ops/keyring"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
 const issueExample = "  shoal credential issue farm.pem --authority /etc/shoal/authority.pem --name farm --role client --squash-root"
@@ -54,17 +55,34 @@ func (i *issuer) locate(cmd *cobra.Command) error {
 	return nil
 }
 
-// findProject makes sure that it asks the authority's own cluster, since the same id may stand for a project in another.
-func (i *issuer) findProject(cmd *cobra.Command, folder string) (found admin.Project, _ error) {
+// checkSameCluster makes sure that the cluster to be asked is the authority's own.
+func (i *issuer) checkSameCluster(cmd *cobra.Command) error {
 	authority, authorityErr := creds.LoadAuthority(i.authority)
 	operator, err := i.adminCredential(cmd)
 	if err := cmp.Or(authorityErr, err); err != nil {
-		return found, err
+		return err
 	} else if operator.Cluster() != authority.Cluster() {
-		return found, fmt.Errorf("%s and %s are from different clusters", i.credential, i.authority)
+		return fmt.Errorf("%s and %s are from different clusters", i.credential, i.authority)
+	}
+	return nil
+}
+
+// demandCacheRole has the mounts refuse every site cache with another role.
+func (i *issuer) demandCacheRole(cmd *cobra.Command) error {
+	if err := i.checkSameCluster(cmd); err != nil {
+		return err
+	}
+	return i.administer(cmd, "Mounts take bytes only from site caches with this role.", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+		return cluster.ChangePolicy(ctx, config.PolicyChange{DemandCacheRole: true})
+	})
+}
+
+func (i *issuer) findProject(cmd *cobra.Command, folder string) (found admin.Project, _ error) {
+	if err := i.checkSameCluster(cmd); err != nil { // The same id may stand for a project in another.
+		return found, err
 	}
 	paths := []string{folder}
-	err = i.manageProjects(cmd, paths, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
+	err := i.manageProjects(cmd, paths, func(ctx context.Context, projects *admin.Projects, _ func(string)) (err error) {
 		found, err = projects.Find(ctx, paths[0])
 		return err
 	})
@@ -76,21 +94,27 @@ func issueCommand() *cobra.Command {
 	var role, folder string
 	var lasts time.Duration
 	var holder creds.Identity
+	var keepOldCaches bool
 	cmd := &cobra.Command{
 		Use:   "issue FILE --name NAME",
 		Short: "Write a new credential to a file",
 		Long: `Write a new credential to a file.
 
 With --project its holder sees that project as the whole tree, and the nodes give it nothing else. The command then asks
-the cluster for the project, so it needs --addr or --dir. Otherwise no node need be running.
+the cluster for the project, so it needs --addr or --dir.
+
+So does --role cache, which is a read-only credential that may run a site cache. The command then has all mounts pass by
+any cache with another role, for good. Otherwise no node need be running.
 
 A repeat keeps the file as it is, with its first time of expiry.`,
 		Example: issueExample + `
   shoal credential issue acme.pem --authority /etc/shoal/authority.pem --addr store1:7460 --name acme --project /shows/reef --expires 720h`,
 		Args: takes("FILE", "name"),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if holder.Role, err = creds.ParseRole(role); err != nil {
+			if err = holder.SetRole(role); err != nil {
 				return err
+			} else if keepOldCaches && !holder.SiteCache {
+				return misuse(cmd, errors.New("--keep-old-caches goes only with --role cache"))
 			}
 			if lasts > 0 {
 				holder.Expires = time.Now().Add(lasts).Unix() + 1
@@ -113,12 +137,20 @@ A repeat keeps the file as it is, with its first time of expiry.`,
 			if err := keyring.Dir(filepath.Dir(source.authority)).NoteIssued(credential.Cluster(), issue); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "The credential is valid, but could not be noted for `shoal credential list`: %v\n", err)
 			}
+			if !holder.SiteCache || keepOldCaches {
+				return nil
+			} else if err := source.demandCacheRole(cmd); err != nil {
+				return fmt.Errorf("the credential works, but until this command is repeated with success, any other may still pose as a site cache: %w", err)
+			}
 			return nil
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&holder.Name, "name", "", "the `name` of its holder")
-	flags.StringVar(&role, "role", creds.Client.String(), fmt.Sprintf("its `role`: %v, %v, %v or %v", creds.ReadOnly, creds.Client, creds.Admin, creds.Node))
+	flags.StringVar(&role, "role", creds.Client.String(), fmt.Sprintf("its `role`: %v, %v, %v, %v or %v", creds.ReadOnly, creds.CacheRole, creds.Client, creds.Admin, creds.Node))
+	// This keeps the caches in use while they get new credentials. It is off, since until a run without it any credential can pose as one.
+	// Turn it on if caches run with read-only credentials. See journal/bugs/W117-a-read-only-credential-can-pose-as-a-cache.md.
+	flags.BoolVar(&keepOldCaches, "keep-old-caches", false, "with --role cache: do not yet have the mounts pass by site caches with other roles")
 	flags.BoolVar(&holder.SquashRoot, "squash-root", false, "treat user and group 0 as nobody")
 	flags.StringVar(&folder, "project", "", "confine it to the project at this `path`")
 	flags.Var((*period)(&lasts), "expires", "have the nodes refuse it after this long (default never)")

@@ -47,7 +47,7 @@ time: mounts then read from the nodes. If the cluster cannot be reached, it keep
 			})
 		},
 	}
-	target.addNodeFlags(cmd, "a read-only or client")
+	target.addNodeFlags(cmd, "a cache")
 	flags := cmd.Flags()
 	flags.StringVar(&listen, "listen", ":7460", "the `host:port` to listen on")
 	flags.StringVar(&o.Disk.Folder, "cache", "", "the `folder` for the data, which may be lost at any time")
@@ -73,6 +73,8 @@ func serveCache(ctx context.Context, d *daemon, o sitecache.Options, listen stri
 	}
 	if err := server.Check(ctx); wire.Is(err, wire.Denied) {
 		return fmt.Errorf("the cluster refuses this cache: %w", err)
+	} else if !o.Credential.Identity().SiteCache {
+		d.log.Warn("any credential of the cluster can pose as this cache: give it one from `shoal credential issue --role cache`")
 	}
 	d.log.Info("serving as a site cache", "addr", listener.Addr().String())
 	d.reach(tether.Ready)

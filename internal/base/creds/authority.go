@@ -82,6 +82,7 @@ func (a *Authority) Issue(id Identity) (*Credential, error) {
 		Subject:      id.subject(a.cluster),
 		SerialNumber: new(big.Int).SetUint64(id.Serial),
 		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  id.usages(),
 	}, a.certificate, public, a.key)
 	if err != nil {
 		return nil, fmt.Errorf("issuing a credential to %q: %w", id.Name, err)

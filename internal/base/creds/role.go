@@ -35,6 +35,28 @@ type Identity struct {
 	Project ident.Project
 	// Expires, unless it is zero, is the Unix time from which each node refuses the holder, by its own clock.
 	Expires int64
+	// SiteCache lets a holder that is ReadOnly serve file data to mounts. Operators know the two together as CacheRole.
+	SiteCache bool
+}
+
+// CacheRole is what operators call the role of a site cache.
+const CacheRole = "cache"
+
+// RoleName returns the role as operators know it.
+func (id Identity) RoleName() string {
+	if id.SiteCache {
+		return CacheRole
+	}
+	return id.Role.String()
+}
+
+// SetRole is the inverse of RoleName.
+func (id *Identity) SetRole(name string) (err error) {
+	if id.SiteCache = name == CacheRole; id.SiteCache {
+		name = ReadOnly.String()
+	}
+	id.Role, err = ParseRole(name)
+	return err
 }
 
 // roleNames is indexed by Role. The names are stored in certificates.
@@ -52,7 +74,7 @@ func ParseRole(name string) (Role, error) {
 	if i := slices.Index(roleNames, name); i > 0 {
 		return Role(i), nil
 	}
-	return 0, fmt.Errorf("unknown role %q: use read-only, client, admin or node", name)
+	return 0, fmt.Errorf("unknown role %q: use read-only, cache, client, admin or node", name)
 }
 
 // Root returns the folder that the holder sees as the root.
@@ -64,6 +86,8 @@ func (id Identity) check() error {
 		return err
 	case id.Project != 0 && id.Role > Client:
 		return fmt.Errorf("the role %v reaches the whole tree: a project's credential is for the role %v or %v", id.Role, Client, ReadOnly)
+	case id.SiteCache && id.Role != ReadOnly:
+		return fmt.Errorf("a site cache's credential is %v", ReadOnly)
 	case id.Expires != 0 && id.Role == Node:
 		return errors.New("a node's credential cannot expire, since that would stop the cluster: revoke it instead")
 	}

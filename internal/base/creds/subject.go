@@ -5,6 +5,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,6 +39,15 @@ func (id Identity) subject(cluster ident.Cluster) pkix.Name {
 	return subject(cluster, id.Name, units...)
 }
 
+// usages marks a site cache's certificate. That is a right, and no limit, so it is not a unit: release 0.6.0 ignores it, and
+// takes the holder for a read-only one.
+func (id Identity) usages() []x509.ExtKeyUsage {
+	if id.SiteCache {
+		return []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	}
+	return nil
+}
+
 func clusterOf(certificate *x509.Certificate) (ident.Cluster, error) {
 	organization := strings.Join(certificate.Subject.Organization, ",")
 	digits, ok := strings.CutPrefix(organization, clusterPrefix)
@@ -50,6 +60,7 @@ func clusterOf(certificate *x509.Certificate) (ident.Cluster, error) {
 
 func identityOf(certificate *x509.Certificate) (id Identity, err error) {
 	id.Name, id.Serial = certificate.Subject.CommonName, certificate.SerialNumber.Uint64()
+	id.SiteCache = slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	var roles []string
 	for _, unit := range certificate.Subject.OrganizationalUnit {
 		isProject, _ := fmt.Sscanf(unit, projectUnit, &id.Project)

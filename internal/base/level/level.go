@@ -81,3 +81,6 @@ var JudgedWriters = Gate{7, "awaiting all of a file's writers"}
 // TakeoverTimes lets a handoff carry the time of a takeover, in place of each client that it has lost track of. A node of 0.6.0
 // would ignore that, and purge files that those have open.
 var TakeoverTimes = Gate{7, "handing shards over without their dead clients"}
+
+// CacheRole lets the configuration say that only a site cache's credential may serve mounts. A node of 0.6.0 would drop that.
+var CacheRole = Gate{7, "shutting other roles out as site caches"}

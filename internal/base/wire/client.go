@@ -44,6 +44,8 @@ type ClientOptions struct {
 	Handshakes *Handshakes
 	// OfSiteCaches is for a client that calls site caches, and no nodes.
 	OfSiteCaches bool
+	// DemandsCacheRole, if set, reports whether only a site cache's own kind of credential may serve such a client by now.
+	DemandsCacheRole func() bool
 }
 
 // Client keeps connections to any number of nodes, one for each lane in use.
@@ -64,7 +66,8 @@ type Client struct {
 	onNotice   func(message []byte)
 	handshakes *Handshakes // may be nil
 
-	ofSiteCaches bool
+	ofSiteCaches     bool
+	demandsCacheRole func() bool // may be nil
 
 	ctx        context.Context // ended by Close, under mu
 	cancel     context.CancelCauseFunc
@@ -118,7 +121,7 @@ func NewClient(options ClientOptions) *Client {
 		workers:    workers{jobs: make(chan job)},
 		detours:    make(map[string]string),
 	}
-	c.ofSiteCaches = options.OfSiteCaches
+	c.ofSiteCaches, c.demandsCacheRole = options.OfSiteCaches, options.DemandsCacheRole
 	c.tls.ServerName, c.tls.ClientSessionCache = serverNameFor(c.identity.Role, c.name), tls.NewLRUClientSessionCache(sessionsKept)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c

@@ -8,7 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 )
 
-// A site cache is a server that is no node. It has a client's credential, and asks the nodes whom it may serve.
+// A site cache is a server that is no node. It has a read-only credential, and asks the nodes whom it may serve.
 
 // WouldServe fails as the server would for a caller with that name and credential. An inode, unless it is zero, must be in the
 // credential's project if it has one.
@@ -36,11 +36,18 @@ func (c *Client) checkServer(server creds.Identity) error {
 		return foreignPeerError{Errorf(Denied, "it has the credential of a %v, not of a node", server.Role)}
 	case c.ofSiteCaches && server.Project != 0 && server.Project != c.identity.Project:
 		return foreignPeerError{Errorf(Denied, "its credential %q is for one project, and this client's is not for the same", server.Name)}
+	case !server.SiteCache && c.demandsCacheRole != nil && c.demandsCacheRole():
+		return foreignPeerError{WrongCacheRole(server)}
 	}
 	if expired := CheckExpiry(server, c.clock.Wall()); expired != nil {
 		return foreignPeerError{expired}
 	}
 	return nil
+}
+
+// WrongCacheRole is the refusal of a site cache that has another role's credential.
+func WrongCacheRole(server creds.Identity) *Error {
+	return Errorf(Denied, "its credential %q has the role %v: give it one from `shoal credential issue --role %s`", server.Name, server.Role, creds.CacheRole)
 }
 
 // NameAtNodes returns the name under which the nodes know a named client.

@@ -92,6 +92,7 @@ func NewClient(addrs []string, o wire.ClientOptions, router *route.Router, log *
 		return nil
 	}
 	o.OfSiteCaches, o.Clock = true, cmp.Or[clock.Clock](o.Clock, clock.System{})
+	o.DemandsCacheRole = func() bool { return router.Table().Policy.CacheRole }
 	c := &Client{wire: wire.NewClient(o), router: router, clock: o.Clock, log: cmp.Or(log, slog.New(slog.DiscardHandler))}
 	c.watchdog = cache.NewSiteWatchdog(c.wire)
 	for _, addr := range addrs {

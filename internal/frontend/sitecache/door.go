@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
@@ -43,7 +44,7 @@ type door struct {
 	random   *rand.Rand
 	log      *slog.Logger
 	complain rate.Sometimes
-	project  ident.Project // of the cache's own credential
+	own      creds.Identity // of the cache
 	refusals atomic.Uint64
 
 	mu     sync.Mutex // guards passes and their fields
@@ -63,7 +64,7 @@ type question struct {
 func newDoor(o *Options, router *route.Router, client *wire.Client) *door {
 	return &door{
 		router: router, client: client, clock: o.Clock, random: o.Random, log: o.Log, complain: rate.Sometimes{Interval: time.Minute},
-		project: o.Credential.Identity().Project, passes: map[cache.SiteCaller]*pass{},
+		own: o.Credential.Identity(), passes: map[cache.SiteCaller]*pass{},
 	}
 }
 
@@ -117,7 +118,7 @@ func (d *door) renew(caller cache.SiteCaller, p *pass, q *question, asked clock.
 // isIn is the cache's wire.Membership. A file can leave its project at any moment, so the answer is not kept. A cache
 // with the same project's credential has only what that could read.
 func (d *door) isIn(ctx context.Context, project ident.Project, ino ident.Ino, _ wire.Leeway) (bool, error) {
-	if project == d.project {
+	if project == d.own.Project {
 		return true, nil
 	}
 	caller := callerOf(ctx)

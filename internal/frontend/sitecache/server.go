@@ -82,9 +82,13 @@ func NewServer(o Options) (*Server, error) {
 // Serve returns nil after Close.
 func (s *Server) Serve(listener net.Listener) error { return s.server.Serve(listener) }
 
-// Check fails unless the cluster would tell the cache whom it may serve.
+// Check fails unless the cluster would tell the cache whom it may serve, and mounts would take its credential.
 func (s *Server) Check(ctx context.Context) error {
-	return s.door.ask(ctx, &cache.SiteCaller{Serial: s.client.Serial(), Project: s.door.project})
+	err := s.door.ask(ctx, &cache.SiteCaller{Serial: s.client.Serial(), Project: s.door.own.Project})
+	if err == nil && !s.door.own.SiteCache && s.router.Table().Policy.CacheRole {
+		return wire.WrongCacheRole(s.door.own)
+	}
+	return err
 }
 
 // DiskTrouble returns why the disk has not taken the latest piece, or nil.

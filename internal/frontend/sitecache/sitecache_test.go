@@ -3,6 +3,7 @@ package sitecache_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/rule"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/frontend/diskcache"
@@ -24,10 +26,10 @@ import (
 	"github.com/shoal-fs/shoal/internal/ops/warm"
 	"github.com/shoal-fs/shoal/internal/proto/cache"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
+	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/proto/project"
 	"github.com/shoal-fs/shoal/internal/proto/route"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -391,14 +393,40 @@ func TestAMountTakesNoBytesFromAVendorsCache(t *testing.T) {
 }
 
 func TestAMountTakesNoBytesFromAnArtistsCredential(t *testing.T) {
-	knownbug.Open(t, "W117", "the artist has served")
-	inOffice(t, func(o office) {
-		texture := o.write(ident.Root, "texture", 10_000)
-		server := o.serveAs(must(o.cluster.Issue(creds.Identity{Name: "artist", Role: creds.ReadOnly})), "cache", o.TempDir())
-		if o.read(o.workstation("desk", "cache"), texture); server.Stats().ServedBytes > 0 {
-			o.Errorf("the artist has served %d bytes", server.Stats().ServedBytes)
-		}
-	})
+	t.Parallel()
+	for _, role := range []creds.Role{creds.ReadOnly, creds.Client} {
+		inOffice(t, func(o office) {
+			artist := o.serveAs(must(o.cluster.Issue(creds.Identity{Name: "artist", Role: role})), "artist", o.TempDir())
+			proper := o.serveAs(must(o.cluster.Issue(creds.Identity{Name: "cache", Role: creds.ReadOnly, SiteCache: true})), "cache", o.TempDir())
+			serves := func(server *sitecache.Server, desk *fsclient.Client, name string) bool {
+				before := server.Stats().ServedBytes
+				o.read(desk, o.write(ident.Root, name, 10_000))
+				return server.Stats().ServedBytes > before
+			}
+			connected := o.workstation("connected", "artist")
+			if !serves(artist, connected, "first") {
+				o.Error("a cache of an earlier release's making is not used before the role is demanded")
+			}
+			check(o.cluster.Admin().ChangePolicy(o.ctx, config.PolicyChange{DemandCacheRole: true}))
+			time.Sleep(2 * time.Second)
+			if serves(artist, connected, "second") || serves(artist, o.workstation("later", "artist"), "third") {
+				o.Errorf("the artist has served, with the role %v", role)
+			}
+			if err := artist.Check(o.ctx); !wire.Is(err, wire.Denied) {
+				o.Errorf("the artist's check gives %v", err)
+			}
+			if check(proper.Check(o.ctx)); !serves(proper, o.workstation("desk", "cache"), "fourth") {
+				o.Error("a cache with the role is not used")
+			}
+		})
+	}
+}
+
+func TestTheCacheRoleIsDemandedOnlyOnceNoNodeCanForgetThat(t *testing.T) {
+	c := config.Config{Level: level.Previous, Offered: level.Previous}
+	if _, err := c.ChangePolicy(&config.PolicyChange{DemandCacheRole: true}); !errors.Is(err, level.ErrNotFinalized) || c.Policy.CacheRole {
+		t.Errorf("the change gives %v, and leaves %+v", err, c.Policy)
+	}
 }
 
 func TestARevokedCredentialIsShutOutEvenOfACacheThatIsCutOff(t *testing.T) {

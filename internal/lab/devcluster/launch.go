@@ -124,7 +124,10 @@ func (p process) prepare(s *state) ([]string, error) {
 		}
 		return args, os.MkdirAll(p.mountPoint(), 0o755)
 	case siteCacheKind:
-		return []string{"cache", "serve", "--dir", c.dir, "--cache", c.path("caches", p.String()), "--cache-disk", size(o.Office.CacheDisk)}, nil
+		credential, err := c.Keyring().ForSiteCache()
+		return []string{
+			"cache", "serve", "--dir", c.dir, "--credential", credential, "--cache", c.path("caches", p.String()), "--cache-disk", size(o.Office.CacheDisk),
+		}, err
 	}
 	return []string{"dev", "serve-bucket", "--dir", c.dir}, nil
 }

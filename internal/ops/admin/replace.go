@@ -93,7 +93,7 @@ func recallAccess(ctx context.Context, store *config.Store, c *config.Config) (c
 		} else if err == nil && ledger.Epoch > latest && slices.Contains(ledger.Lives, c.CacheID) {
 			revoked, latest = append(revoked, ledger.Revoked...), ledger.Epoch
 			c.Evicted, c.Barred, c.Parked, c.Claims = ledger.Evicted, ledger.Barred, ledger.Parked, ledger.Claims
-			c.Policy.ACLs, c.Policy.Audit = ledger.ACLs, ledger.Audit
+			c.Policy.ACLs, c.Policy.Audit, c.Policy.CacheRole = ledger.ACLs, ledger.Audit, ledger.CacheRole
 		}
 	}
 	changed, err = (&planner.Request{Revoke: revoked}).Apply(c)

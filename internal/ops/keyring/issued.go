@@ -28,7 +28,7 @@ type Issue struct {
 
 // Describe returns the Issue of a credential, whose project has the given path.
 func Describe(holder creds.Identity, project string) Issue {
-	issue := Issue{Serial: fmt.Sprintf("%016x", holder.Serial), Name: holder.Name, Role: holder.Role.String(), SquashRoot: holder.SquashRoot, Project: project}
+	issue := Issue{Serial: fmt.Sprintf("%016x", holder.Serial), Name: holder.Name, Role: holder.RoleName(), SquashRoot: holder.SquashRoot, Project: project}
 	if holder.Expires != 0 {
 		issue.Expires = time.Unix(holder.Expires, 0).UTC()
 	}

@@ -101,16 +101,33 @@ func (d Dir) hasAny() bool {
 
 func (d Dir) fill(authority *creds.Authority) error {
 	for role := creds.Node; role >= creds.ReadOnly; role-- {
-		if d.has(role) {
-			continue
-		}
-		credential, err := authority.Issue(creds.Identity{Name: role.String(), Role: role})
-		if err != nil {
+		if err := issueIfMissing(authority, creds.Identity{Name: role.String(), Role: role}, d.Credential(role)); err != nil {
 			return err
 		}
-		if err := credential.Save(d.Credential(role)); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
+	}
+	return nil
+}
+
+// ForSiteCache returns the path of a site cache's credential, which it issues at first.
+func (d Dir) ForSiteCache() (string, error) {
+	authority, err := creds.LoadAuthority(d.Authority())
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(string(d), creds.CacheRole+".pem")
+	return path, issueIfMissing(authority, creds.Identity{Name: creds.CacheRole, Role: creds.ReadOnly, SiteCache: true}, path)
+}
+
+func issueIfMissing(authority *creds.Authority, holder creds.Identity, path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	credential, err := authority.Issue(holder)
+	if err != nil {
+		return err
+	}
+	if err := credential.Save(path); !errors.Is(err, fs.ErrExist) { // or else another command was first
+		return err
 	}
 	return nil
 }

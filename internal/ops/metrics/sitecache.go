@@ -13,7 +13,7 @@ func (e *Endpoint) WatchSiteCache(server *sitecache.Server) {
 		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 		defer cancel()
 		if err := server.Check(ctx); err != nil {
-			return fmt.Errorf("the cluster does not say whom this cache may serve, so mounts pass it by: %w", err)
+			return fmt.Errorf("the cluster does not let this cache serve, so mounts pass it by: %w", err)
 		}
 		if err := server.DiskTrouble(); err != nil {
 			return fmt.Errorf("this cache keeps nothing that it fetches: %w", err)

@@ -106,7 +106,8 @@ func (p *Plan) readHistory(ctx context.Context) error {
 		}
 		p.ledger.Ledger = &watermark.Ledger{
 			Shards: entry.Shards, Lives: slices.Concat(entry.Lives, p.o.laterLives), LivesSince: entry.LivesSince, LivesForgotten: entry.LivesForgotten,
-			ACLs: entry.ACLs, Audit: entry.Audit, Evicted: entry.Evicted, Snapshots: config.Snapshots{Schedule: entry.Snapshots.Schedule},
+			ACLs: entry.ACLs, Audit: entry.Audit, CacheRole: entry.CacheRole, Evicted: entry.Evicted,
+			Snapshots: config.Snapshots{Schedule: entry.Snapshots.Schedule},
 		}
 		p.strangers = &strangers{history: entries, recorded: entry.Recorded, ruling: p.o.UnlistedRuns, later: map[ident.CacheID]bool{}}
 	}
@@ -145,7 +146,7 @@ func (p *Plan) newConfiguration(epoch ident.Epoch, shards int) *config.Config {
 		LivesSince: cmp.Or(p.ledger.LivesSince, epoch), LivesForgotten: p.ledger.LivesForgotten,
 		Writes: []config.WriteID{ident.Mint[config.WriteID](p.o.Random)}, Changed: slices.Repeat([]ident.Epoch{epoch}, shards),
 	}
-	c.Policy = config.Policy{Slowings: p.ledger.Slowings, ACLs: p.ledger.ACLs, Audit: p.ledger.Audit}
+	c.Policy = config.Policy{Slowings: p.ledger.Slowings, ACLs: p.ledger.ACLs, Audit: p.ledger.Audit, CacheRole: p.ledger.CacheRole}
 	c.Snapshots = p.ledger.Snapshots
 	c.Snapshots.Attempt = 0 // Kept stays until the salvage finishes, for a repeat's report, and so that no dropped range grows over it.
 	if len(p.ledger.Lives) == 0 && !p.wentBack {

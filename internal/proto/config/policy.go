@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/shoal-fs/shoal/internal/base/level"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -27,6 +29,9 @@ type Policy struct {
 	// Audit has the nodes keep the audit log. It is off because the log grows until a rule of the bucket expires it, and records what
 	// each person does. Turn it on if you must be able to say who removed something. See journal/audit-log.md.
 	Audit bool
+	// CacheRole has mounts take bytes only from a site cache whose credential has that role. It is set for good as the first
+	// such credential is issued, since until then the caches have others. See journal/bugs/W117-a-read-only-credential-can-pose-as-a-cache.md.
+	CacheRole bool
 }
 
 // Slowing limits the calls of a user, of a host, or of a user on a host. Each client keeps to it apart.
@@ -41,7 +46,7 @@ type Slowing struct {
 
 // Equal reports whether two policies are the same.
 func (p *Policy) Equal(other *Policy) bool {
-	return slices.Equal(p.Slowings, other.Slowings) && p.ACLs == other.ACLs && p.Audit == other.Audit
+	return slices.Equal(p.Slowings, other.Slowings) && p.ACLs == other.ACLs && p.Audit == other.Audit && p.CacheRole == other.CacheRole
 }
 
 // PolicyChange changes the parts of a Policy that it sets.
@@ -52,12 +57,20 @@ type PolicyChange struct {
 
 	AllowACLs bool
 	Audit     *bool
+
+	DemandCacheRole bool
 }
 
 // ChangePolicy changes a draft, or refuses and leaves it alone.
 func (c *Config) ChangePolicy(change *PolicyChange) (changed bool, _ error) {
 	next := c.Policy
 	next.ACLs, next.Audit = next.ACLs || change.AllowACLs, *cmp.Or(change.Audit, &next.Audit)
+	if change.DemandCacheRole {
+		if err := level.CacheRole.Check(c.Level); err != nil {
+			return false, err
+		}
+		next.CacheRole = true
+	}
 	if slow := change.Slow; slow != nil {
 		next.Slowings = slices.DeleteFunc(slices.Clone(next.Slowings), func(s Slowing) bool { return s.User == slow.User && s.Host == slow.Host })
 		next.Slowings = slices.DeleteFunc(append(next.Slowings, *slow), func(s Slowing) bool { return s.Until <= change.Now })

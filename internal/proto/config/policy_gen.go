@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slowings)))
 	for za0001 := range z.Slowings {
 		o, err = z.Slowings[za0001].MarshalMsg(o)
@@ -26,6 +26,7 @@ func (z *Policy) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.ACLs)
 	o = msgp.AppendBool(o, z.Audit)
+	o = msgp.AppendBool(o, z.CacheRole)
 	return
 }
 
@@ -79,6 +80,14 @@ func (z *Policy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CacheRole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CacheRole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -97,15 +106,15 @@ func (z *Policy) Msgsize() (s int) {
 	for za0001 := range z.Slowings {
 		s += z.Slowings[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PolicyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Slow == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -122,6 +131,7 @@ func (z *PolicyChange) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendBool(o, *z.Audit)
 	}
+	o = msgp.AppendBool(o, z.DemandCacheRole)
 	return
 }
 
@@ -188,6 +198,14 @@ func (z *PolicyChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DemandCacheRole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DemandCacheRole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -214,6 +232,7 @@ func (z *PolicyChange) Msgsize() (s int) {
 	} else {
 		s += msgp.BoolSize
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -161,7 +161,7 @@ func (r *Request) Apply(draft *config.Config) (changed bool, err error) {
 
 // ChangesAccess reports whether the request concerns the revoked credentials or the evicted clients, or bars nodes.
 func (r *Request) ChangesAccess() bool {
-	return len(r.Revoke)+len(r.Evict)+len(r.Admit) > 0 || r.ForGood || r.Policy != nil && (r.Policy.AllowACLs || r.Policy.Audit != nil)
+	return len(r.Revoke)+len(r.Evict)+len(r.Admit) > 0 || r.ForGood || r.Policy != nil && (r.Policy.AllowACLs || r.Policy.Audit != nil || r.Policy.DemandCacheRole)
 }
 
 func revoke(draft *config.Config, serials []uint64) (changed bool, err error) {

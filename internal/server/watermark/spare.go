@@ -38,11 +38,13 @@ func (l *Ledger) TakeSettings(spare *Ledger) bool {
 		return false
 	}
 	l.Evicted, l.ACLs, l.Audit, l.Slowings, l.Snapshots = spare.Evicted, l.ACLs || spare.ACLs, spare.Audit, spare.Slowings, spare.Snapshots
+	l.CacheRole = l.CacheRole || spare.CacheRole
 	return true
 }
 
 func (l *Ledger) hasSettings(c *config.Config) bool {
-	return slices.Equal(l.Evicted, c.Evicted) && l.ACLs == c.Policy.ACLs && l.Audit == c.Policy.Audit && l.Snapshots.HasSchedule(c.Snapshots.Schedule)
+	return slices.Equal(l.Evicted, c.Evicted) && l.ACLs == c.Policy.ACLs && l.Audit == c.Policy.Audit && l.CacheRole == c.Policy.CacheRole &&
+		l.Snapshots.HasSchedule(c.Snapshots.Schedule)
 }
 
 // has reports whether the ledger has the configuration's life, and its lists as of an epoch.

@@ -112,6 +112,7 @@ func (l *Ledger) copyFrom(c *config.Config) {
 	l.Epoch, l.Revoked, l.Evicted, l.Addrs, l.Lives, l.LivesSince = c.Epoch, c.Revoked, c.Evicted, nil, nil, c.LivesSince
 	l.Barred, l.Parked, l.Claims, l.LivesForgotten = c.Barred, c.Parked, c.Claims, c.LivesForgotten
 	l.ACLs, l.Audit, l.Slowings, l.Snapshots = c.Policy.ACLs, c.Policy.Audit, c.Policy.Slowings, c.Snapshots
+	l.CacheRole = c.Policy.CacheRole
 	for _, n := range c.Nodes {
 		if n.Addr != "" {
 			l.Addrs = append(l.Addrs, n.Addr)

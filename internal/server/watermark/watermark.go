@@ -213,6 +213,7 @@ type Ledger struct {
 	ACLs, Audit bool
 	Slowings    []config.Slowing
 	Snapshots   config.Snapshots
+	CacheRole   bool
 }
 
 // Series returns a shard's series, which is empty if the ledger has none.

@@ -90,8 +90,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ledger) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
 		o, err = z.Shards[za0001].MarshalMsg(o)
@@ -180,6 +180,7 @@ func (z *Ledger) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Snapshots")
 		return
 	}
+	o = msgp.AppendBool(o, z.CacheRole)
 	return
 }
 
@@ -481,6 +482,14 @@ func (z *Ledger) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CacheRole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CacheRole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -527,7 +536,7 @@ func (z *Ledger) Msgsize() (s int) {
 	for za0009 := range z.Slowings {
 		s += z.Slowings[za0009].Msgsize()
 	}
-	s += z.Snapshots.Msgsize()
+	s += z.Snapshots.Msgsize() + msgp.BoolSize
 	return
 }
 
