@@ -4,6 +4,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // ETag names one state of an object.
@@ -18,6 +19,8 @@ type Object struct {
 	Size int64
 	// Archived is set if its class is one from which it must be thawed before it can be read.
 	Archived bool
+	// Stored is when the store took it, by the store's clock, or zero if that does not say.
+	Stored time.Time
 }
 
 // Errors that callers tell apart, beside each Refusal. After any other error a Put or Delete may have happened, or may still happen.

@@ -68,7 +68,8 @@ func conformRoundTrip(t *testing.T, b bucket.Bucket) {
 			t.Errorf("get %q: %d of %d bytes, ETag %s for %s, %v", key, len(got), len(data), etag, put, err)
 		}
 	}
-	if page, _, err := b.List(t.Context(), "odd", ""); err != nil || !slices.Equal(page, []bucket.Object{{Key: "odd +%&?#<é", Size: 1}}) {
+	if page, _, err := b.List(t.Context(), "odd", ""); err != nil || len(page) != 1 ||
+		page[0] != (bucket.Object{Key: "odd +%&?#<é", Size: 1, Stored: page[0].Stored}) || time.Since(page[0].Stored).Abs() > time.Hour {
 		t.Errorf("list: %v, %v", page, err)
 	}
 }

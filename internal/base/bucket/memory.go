@@ -41,7 +41,7 @@ type MemoryOptions struct {
 	LockedPrefix    string        // a Put under this prefix gets ErrDenied
 	FullAbove       int64         // if set, a Put of more bytes gets ErrFull
 	RangeLatency    time.Duration // passes before a Get of a range sets out
-	ClockAhead      time.Duration // of package time, in what a Get tells WithDates
+	ClockAhead      time.Duration // of package time, in what a Get tells WithDates, and in Object.Stored
 
 	// The chance, from 0 to 1, of each fault.
 	FalseNotFounds float64       // a Get of a range gives ErrNotFound for an object that exists
@@ -79,8 +79,9 @@ type Memory struct {
 }
 
 type memoryObject struct {
-	data []byte
-	etag ETag
+	data   []byte
+	etag   ETag
+	stored time.Time
 }
 
 type lateWrite struct {
@@ -177,7 +178,7 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte, only Conditio
 		}
 		m.writes++
 		*etag = ETag(strconv.Itoa(m.writes))
-		m.objects.Set(key, memoryObject{data, *etag})
+		m.objects.Set(key, memoryObject{data, *etag, time.Now().Add(m.options.ClockAhead)})
 		m.stats.Bytes += int64(len(data) - len(old.data))
 		return nil
 	})
@@ -276,7 +277,7 @@ func (m *Memory) List(ctx context.Context, prefix, after string) (page []Object,
 			}
 			if more = len(page) == limit; !more {
 				ending := m.options.ArchivedEnding
-				page = append(page, Object{key, int64(len(object.data)), ending != "" && bytes.HasSuffix(object.data, []byte(ending))})
+				page = append(page, Object{key, int64(len(object.data)), ending != "" && bytes.HasSuffix(object.data, []byte(ending)), object.stored})
 			}
 			return !more
 		})

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
@@ -46,8 +47,9 @@ type disk struct {
 }
 
 type entry struct {
-	key  string
-	size int64
+	key    string
+	size   int64
+	stored int64 // in Unix seconds
 }
 
 // object is an open file with its trailer read.
@@ -101,7 +103,7 @@ func (d *disk) load() error {
 		if err != nil || !info.Mode().IsRegular() {
 			return fmt.Errorf("%s is not an object of this store: move it away", path)
 		}
-		d.index.Set(entry{key, max(info.Size()-trailerBytes, 0)})
+		d.index.Set(entry{key, max(info.Size()-trailerBytes, 0), info.ModTime().Unix()})
 	}
 	return d.dir.Sync() // a killed store may have renamed without syncing
 }
@@ -192,7 +194,7 @@ func (d *disk) commit(key string, upload *object, only condition) error {
 	if err != nil {
 		return errors.Join(err, upload.discard())
 	}
-	d.index.Set(entry{key, upload.size})
+	d.index.Set(entry{key, upload.size, time.Now().Unix()})
 	return d.dir.Sync()
 }
 

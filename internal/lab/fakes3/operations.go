@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 )
@@ -186,8 +187,9 @@ func pageSize(query url.Values) (int, error) {
 }
 
 type listed struct {
-	Key  string
-	Size int64
+	Key          string
+	Size         int64
+	LastModified time.Time
 }
 
 type listing struct {
@@ -225,7 +227,7 @@ func (x *exchange) list(query url.Values) error {
 	page, more := x.disk.list(prefix, cmp.Or(query.Get("continuation-token"), query.Get("start-after")), limit)
 	objects := make([]listed, len(page))
 	for i, e := range page {
-		objects[i] = listed{e.key, e.size}
+		objects[i] = listed{e.key, e.size, time.Unix(e.stored, 0).UTC()}
 	}
 	x.replyXML(http.StatusOK, newListing(x.bucket, prefix, objects, more))
 	return nil

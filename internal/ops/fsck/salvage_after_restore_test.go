@@ -16,7 +16,6 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -73,7 +72,6 @@ func TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead(t *t
 }
 
 func TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime(t *testing.T) {
-	knownbug.Open(t, "G37", "after a write that is lost")
 	simulate(t, simcluster.Options{Seed: 87, Shards: 1}, func(w *world) {
 		const ahead = 5 * time.Minute
 		for _, by := range []time.Duration{ahead, -ahead} {
@@ -90,6 +88,76 @@ func TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime(t *testing.
 		time.Sleep(2 * ahead)
 		if bound := w.plan(salvage.Options{}).KeptBefore(); bound.After(written) {
 			w.Errorf("it gives a time %v after a write that is lost", bound.Sub(written))
+		}
+	})
+}
+
+func TestASalvageDoesNotBelieveTheWrongTimesOfItsLastWatermarks(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1}, func(w *world) {
+		const ahead = 5 * time.Minute
+		for _, name := range w.Names(simcluster.AllNodes) {
+			w.Clock(string(name)).Jump(ahead)
+		}
+		w.put(ident.Root, "kept", 1000)
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(20 * time.Second)
+		w.put(ident.Root, "lost", 1000)
+		written := time.Now()
+		w.Wipe(simcluster.AllNodes)
+		time.Sleep(2 * ahead)
+		if bound := w.plan(salvage.Options{}).KeptBefore(); bound.After(written) {
+			w.Errorf("it gives a time %v after a write that is lost", bound.Sub(written))
+		}
+	})
+}
+
+func TestAStoresWrongClockCostsASalvageNoWatermark(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1, Bucket: &bucket.MemoryOptions{ClockAhead: -10 * time.Minute}}, func(w *world) {
+		w.put(ident.Root, "kept", 1000)
+		written := time.Now()
+		w.must(w.Admin().Flush(w.ctx, nil))
+		time.Sleep(20 * time.Second)
+		w.Wipe(simcluster.AllNodes)
+		if bound := w.plan(salvage.Options{}).KeptBefore(); bound.Before(written) {
+			w.Errorf("it gives the time %v, and has kept all from before %v", bound, written)
+		}
+	})
+}
+
+func TestASalvageDoesNotTakeAnUnlistedRunForTheLastByItsWrongCalendar(t *testing.T) {
+	simulate(t, simcluster.Options{Seed: 87, Shards: 1, Bucket: &bucket.MemoryOptions{}}, func(w *world) {
+		w.put(ident.Root, "sunday", 1000)
+		w.must(w.Stop(w.ctx))
+		backup := w.NewBucket()
+		w.must(simcluster.CopyBucket(w.ctx, w.Bucket, backup))
+		jump := func(by time.Duration) {
+			for _, name := range w.Names(simcluster.AllNodes) {
+				w.Clock(string(name)).Jump(by)
+			}
+		}
+		jump(time.Hour)
+		w.startAll()
+		w.put(ident.Root, "monday", 1000)
+		w.must(w.Stop(w.ctx))
+		jump(-time.Hour)
+		c := w.config()
+		undone, err := watermark.History(w.ctx, config.NewStore(w.Bucket, ident.SeededRandom(1)), c.Cluster, c.Begun)
+		w.must(err)
+		w.must(w.Bucket.Delete(w.ctx, []string{undone[0].Key}))
+		time.Sleep(time.Minute)
+		w.must(simcluster.CopyBucket(w.ctx, backup, w.Bucket))
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Admin().Resume(w.ctx))
+		w.startAll()
+		w.must(w.Stop(w.ctx))
+		if begun := w.config().Begun; begun > c.Epoch {
+			w.Fatalf("the restored run began at epoch %d, which shows that the one of %d is undone", begun, c.Epoch)
+		}
+		w.Wipe(simcluster.AllNodes)
+		w.must(w.Bucket.Delete(w.ctx, []string{config.Key, watermark.Key(c.Cluster)}))
+		undecided := salvage.Options{Bucket: w.Bucket, Random: ident.SeededRandom(1), Cluster: c.Cluster, NodesEnded: true}
+		if _, err := undecided.Examine(w.ctx); !errors.Is(err, salvage.ErrRunsInDoubt) {
+			w.Errorf("without a ruling it gives %v", err)
 		}
 	})
 }

@@ -33,19 +33,34 @@ var errRevoked = errors.New("the credential has been revoked: issue another with
 type storedLedger struct {
 	*watermark.Ledger
 	unchanged bucket.Condition
+	// stored is when the store took it, by this machine's calendar, or zero if that is unknown.
+	stored time.Time
 }
 
 func loadLedger(ctx context.Context, b bucket.Bucket, key string) (storedLedger, error) {
 	backoff := retry.Backoff{First: ledgerPause, Longest: time.Minute}
+	var behind time.Duration // It is how far the store's clock is behind ours.
+	dated := bucket.WithDates(ctx, func(date time.Time) { behind = time.Since(date) })
 	for try := 1; ; try++ {
-		ledger, unchanged, err := bucket.Read(ctx, bucket.WithReadTimeout(b, ledgerTimeout), key, watermark.Decode)
-		if err == nil || bucket.IsUnusable(err) {
-			return storedLedger{cmp.Or(ledger, &watermark.Ledger{}), unchanged}, nil
+		ledger, unchanged, err := bucket.Read(dated, bucket.WithReadTimeout(b, ledgerTimeout), key, watermark.Decode)
+		if err == nil {
+			return storedLedger{ledger, unchanged, storedAt(ctx, b, key, behind)}, nil
+		} else if bucket.IsUnusable(err) {
+			return storedLedger{Ledger: cmp.Or(ledger, &watermark.Ledger{}), unchanged: unchanged}, nil
 		}
 		if try == ledgerTries || backoff.Wait(ctx) != nil {
 			return storedLedger{}, fmt.Errorf("reading the watermarks in %s: %w; if only that object fails, and for good, delete it", key, err)
 		}
 	}
+}
+
+// storedAt returns zero if the store does not say. That time can only contradict others, so no salvage waits for it.
+func storedAt(ctx context.Context, b bucket.Bucket, key string, behind time.Duration) time.Time {
+	page, _, _ := bucket.WithReadTimeout(b, ledgerTimeout).List(ctx, key, "")
+	if len(page) > 0 && page[0].Key == key && !page[0].Stored.IsZero() {
+		return page[0].Stored.Add(behind)
+	}
+	return time.Time{}
 }
 
 // LastAddrs returns the addresses that the nodes had when they last stored watermarks, for when the configuration is missing.

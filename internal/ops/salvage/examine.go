@@ -68,6 +68,9 @@ var RuleDropUncertain = rule.Declare("a salvage gives up the last records that a
 // gives up every checkpoint for that reason.
 func (p *Plan) load(ctx context.Context, id ident.Shard, epoch ident.Epoch, damage error) (s *state, err error) {
 	s = &state{Plan: p, id: id, epoch: epoch, remains: journal.NoRemains(), series: p.ledger.Series(id)}
+	if !p.ledger.stored.IsZero() {
+		s.series.Doubt(p.ledger.stored)
+	}
 	// The journals go first. Once they have answered under a fence, no owner can commit a checkpoint and delete what it outdates.
 	if p.o.Client != nil && RuleReadJournals.Kept() {
 		if s.remains, err = journal.FindRemains(ctx, p.o.Client, p.config, id); err != nil {
@@ -118,7 +121,7 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 	if since := s.config.LivesSince; s.strangers != nil { // after a way back, an earlier release's seals lie behind the upgrade's
 		err := s.search.SampleSeals(ctx, since, since+math.MaxInt32, func(seal *tier.Seal) {
 			if mark, life, err := watermark.ParseNote(seal.Note); err == nil && life == 0 {
-				s.strangers.meet(life, seal.Epoch, mark)
+				s.strangers.meet(life, seal, mark)
 			}
 		})
 		if err != nil {
@@ -129,6 +132,9 @@ func (s *state) pickCheckpoint(ctx context.Context) (err error) {
 		mark, _, err := watermark.ParseNote(seal.Note)
 		if err != nil {
 			return err
+		}
+		if isMisdated(mark, seal) {
+			mark.At = 0
 		}
 		if max(shard.Base.Through, s.series.Last()) < mark.Pos {
 			s.unserved = &mark
@@ -157,7 +163,7 @@ func (s *state) undone(seal *tier.Seal) bool {
 	mark, life, err := watermark.ParseNote(seal.Note)
 	disowned := err == nil && s.config.Disowns(life, seal.Epoch)
 	if disowned {
-		s.strangers.meet(life, seal.Epoch, mark)
+		s.strangers.meet(life, seal, mark)
 	}
 	s.disowned = s.disowned || disowned
 	return disowned

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
 )
 
@@ -38,8 +40,13 @@ type strangers struct {
 	doubt error
 }
 
+// isMisdated reports whether a seal's mark has a time by which the store already had that seal.
+func isMisdated(mark watermark.Mark, seal *tier.Seal) bool {
+	return !seal.Stored.IsZero() && clock.IsAhead(mark.Time(), seal.Stored)
+}
+
 // meet takes one of their seals. It does nothing unless the history stands in for the watermarks.
-func (s *strangers) meet(life ident.CacheID, epoch ident.Epoch, mark watermark.Mark) {
+func (s *strangers) meet(life ident.CacheID, seal *tier.Seal, mark watermark.Mark) {
 	// A run that has an entry came before the last one, which does not descend from it.
 	if s == nil || slices.ContainsFunc(s.history, func(e watermark.Entry) bool { return e.Life == life }) {
 		return
@@ -47,8 +54,9 @@ func (s *strangers) meet(life ident.CacheID, epoch ident.Epoch, mark watermark.M
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Epochs rise from run to run, but those of a release up to 0.2.0 say nothing, since it skipped none after a way back.
-	later := epoch >= s.history[len(s.history)-1].Begun
-	if agreed := life != 0 && (mark.At == 0 || later == (mark.At > s.recorded)); !agreed {
+	later := seal.Epoch >= s.history[len(s.history)-1].Begun
+	agrees := func(at int64) bool { return at == 0 || later == (at > s.recorded) }
+	if life == 0 || !agrees(mark.At) || isMisdated(mark, seal) && !agrees(seal.Stored.UnixNano()) {
 		if later = s.ruling == KeepRuns; s.ruling == "" && s.doubt == nil {
 			s.doubt = fmt.Errorf("%w. One is dated %s, and the history ends at %s, but a calendar may have been wrong. Repeat the command with "+
 				"--unlisted-runs keep if no backup has been copied over the bucket since that run, and otherwise with --unlisted-runs drop",

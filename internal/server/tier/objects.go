@@ -58,10 +58,10 @@ func (t *Tier) Delete(ctx context.Context, shard ident.Shard, objects []chunk.Ob
 
 // List calls fn for each of a shard's packs and runs, oldest first. It passes over keys that Shoal did not make.
 func (t *Tier) List(ctx context.Context, shard ident.Shard, fn func(chunk.Object) error) error {
-	return t.listSized(ctx, shard, func(object chunk.Object, _ int64) error { return fn(object) })
+	return t.listSized(ctx, shard, func(object chunk.Object, _ bucket.Object) error { return fn(object) })
 }
 
-func (t *Tier) listSized(ctx context.Context, shard ident.Shard, fn func(object chunk.Object, size int64) error) error {
+func (t *Tier) listSized(ctx context.Context, shard ident.Shard, fn func(chunk.Object, bucket.Object) error) error {
 	prefix := config.ShardPrefix(shard)
 	for after := ""; ; {
 		page, more, err := t.gateway.list(ctx, prefix, after)
@@ -75,7 +75,7 @@ func (t *Tier) listSized(ctx context.Context, shard ident.Shard, fn func(object 
 			if err != nil || Key(shard, object) != listed.Key {
 				continue
 			}
-			if err := fn(object, listed.Size); err != nil {
+			if err := fn(object, listed); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -50,6 +51,7 @@ func sealSize(stored []byte) int {
 type Seal struct {
 	Manifest, Note []byte
 	Epoch          ident.Epoch // of the Write
+	Stored         time.Time   // as in bucket.Object
 }
 
 // parseSeal reads the copy of a seal with which stored ends.
@@ -102,6 +104,8 @@ type Search struct {
 	tier  *Tier
 	shard ident.Shard
 	sizes map[chunk.Object]int64
+	// stored, unless it is nil, has each object's Stored.
+	stored map[chunk.Object]time.Time
 	// through, unless it is zero, is the last object that is listed.
 	through chunk.Object
 }
@@ -110,7 +114,7 @@ type Search struct {
 // foreign, which may be nil. It believes that something is missing or
 // damaged only once the bucket has repeated its answer.
 func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ident.Epoch, foreign func(*Seal) bool) (*Search, error) {
-	s := &Search{tier: t, shard: shard}
+	s := &Search{tier: t, shard: shard, stored: map[chunk.Object]time.Time{}}
 	if err := s.list(ctx); err != nil {
 		return nil, err
 	}
@@ -122,7 +126,7 @@ func (t *Tier) FindCheckpoint(ctx context.Context, shard ident.Shard, newest ide
 		runs := s.Runs
 		seal, err := s.readSeal(ctx, object)
 		if seal != nil {
-			if seal.Epoch = object.Epoch; foreign != nil && foreign(seal) {
+			if foreign != nil && foreign(seal) {
 				s.Runs = runs
 				continue
 			}
@@ -151,11 +155,13 @@ var errListedEnough = errors.New("the rest of the listing is not wanted")
 func (s *Search) list(ctx context.Context, wanted ...chunk.Object) error {
 	for range bucket.ReadsOfDamage {
 		sizes := map[chunk.Object]int64{}
-		err := s.tier.listSized(ctx, s.shard, func(object chunk.Object, size int64) error {
+		err := s.tier.listSized(ctx, s.shard, func(object chunk.Object, listed bucket.Object) error {
 			if s.through != (chunk.Object{}) && byAge(object, s.through) > 0 {
 				return errListedEnough
 			}
-			sizes[object] = size
+			if sizes[object] = listed.Size; s.stored != nil {
+				s.stored[object] = listed.Stored
+			}
 			return nil
 		})
 		if errors.Is(err, errListedEnough) {
@@ -210,7 +216,9 @@ func (s *Search) readSeal(ctx context.Context, object chunk.Object) (*Seal, erro
 		case seal == nil && needed > 0:
 			err = damaged("its seal fails its checksum")
 		}
-		s.Runs = true
+		if s.Runs = true; seal != nil {
+			seal.Epoch, seal.Stored = object.Epoch, s.stored[object]
+		}
 		return seal, err
 	}
 	return nil, nil
@@ -226,7 +234,6 @@ func (s *Search) SampleSeals(ctx context.Context, first, last ident.Epoch, fn fu
 			continue
 		}
 		if seal, err := s.readSeal(ctx, object); seal != nil {
-			seal.Epoch = object.Epoch
 			fn(seal)
 		} else if err != nil && !wire.Is(err, wire.Corrupt) && !errors.Is(err, bucket.ErrArchived) {
 			return err
