@@ -257,7 +257,7 @@ func TestALostLockLetsNoDescriptorChangeTheFile(t *testing.T) {
 	f.a.write("file", "first")
 	f.a.write("unmapped", "texture")
 	unmapped := f.b.open("unmapped", os.O_RDWR)
-	must(t, unix.Flock(int(unmapped.Fd()), unix.LOCK_EX))
+	must(t, unix.Flock(int(f.b.open("unmapped", os.O_WRONLY).Fd()), unix.LOCK_EX)) // Beside one that can read, no page is filled.
 	other, reader := f.b.open("file", os.O_WRONLY), f.b.open("file", os.O_RDONLY)
 	_, view := f.b.mapFile("file", os.O_RDWR, 5)
 	must(t, unix.Flock(int(f.b.open("file", os.O_RDONLY).Fd()), unix.LOCK_EX))
@@ -292,7 +292,7 @@ func TestALaterJobGetsNoPageWhoseStoresWouldBeLost(t *testing.T) {
 	f := startFarm(t)
 	f.a.write("file", "first")
 	lost := f.b.open("file", os.O_RDWR)
-	must(t, unix.Flock(int(lost.Fd()), unix.LOCK_EX))
+	must(t, unix.Flock(int(f.b.open("file", os.O_WRONLY).Fd()), unix.LOCK_EX)) // Beside one that can read, no page is filled.
 	f.fault(devcluster.Cut, "mount-1")
 	must(t, unix.Flock(int(f.a.open("file", os.O_RDONLY).Fd()), unix.LOCK_EX))
 	f.fault(devcluster.Heal, "mount-1")

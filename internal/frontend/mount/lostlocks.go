@@ -7,7 +7,7 @@ import (
 )
 
 // checkHolders fails with EIO while a handle that can read has lost its lock. All of an inode's descriptors share its pages, and
-// sendfile uses them without asking, so nobody may fill one. A handle that can store is left to isReadOnly.
+// sendfile uses them without asking, so nobody may fill one.
 func (files *openFiles) checkHolders(ctx context.Context, n *node) error {
 	if !files.client.MayHaveLostLocks(n.ino) {
 		return nil
@@ -16,7 +16,7 @@ func (files *openFiles) checkHolders(ctx context.Context, n *node) error {
 	open := slices.Collect(maps.Keys(n.open))
 	n.mu.Unlock()
 	for _, h := range open {
-		if !h.reads() || files.mayStore(h) {
+		if !h.reads() {
 			continue
 		} else if err := h.CheckLocks(ctx); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/lab/devcluster"
-	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
 // wantNoPageForALostLock has another job try to fill a page, while a rival is halfway through its update.
@@ -26,7 +25,8 @@ func wantNoPageForALostLock(t *testing.T, flags int) {
 	}
 	other := f.b.open("file", os.O_RDONLY)
 	wantEqual(t, "what the other job reads", readAt(t, other, 0, 7), "new old")
-	_ = send(other) // It may be refused.
+	_, view := f.b.mapFile("file", os.O_RDONLY, 7)
+	_, _ = send(other), peek(view, 0) // They may be refused.
 	wantError(t, send(holder), unix.EIO)
 	must(t, holder.Close())
 	eventually(t, "the other job gets pages again", func() bool { return send(other) == nil })
@@ -37,7 +37,6 @@ func TestALostLocksDescriptorGetsNoPageThatAnotherJobHasFilled(t *testing.T) {
 }
 
 func TestALostLocksDescriptorThatCanStoreGetsNoSuchPageEither(t *testing.T) {
-	knownbug.OnRequest(t, "F219")
 	needStores(t)
 	wantNoPageForALostLock(t, os.O_RDWR)
 }
