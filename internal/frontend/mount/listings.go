@@ -22,6 +22,33 @@ const (
 	afterAll fsop.Cookie = 1 << 62
 )
 
+// A 32-bit program without large files takes an offset of over 31 bits for the end of the folder. So, as on ext4, every 32-bit
+// program gets only a cookie's upper bits. shortHandle marks its open, which a successor therefore need not know of.
+const (
+	shortHandle   = 1 << 62
+	shortShift    = 31
+	shortAfterAll = afterAll>>shortShift - 1
+)
+
+// shorten returns the short offset that follows all the names whose cookies begin as this one does.
+func shorten(cookie fsop.Cookie) fsop.Cookie {
+	if cookie <= afterDotDot {
+		return cookie
+	}
+	return min(max(cookie>>shortShift, afterDotDot+1), shortAfterAll-1)
+}
+
+// lengthen returns the highest cookie that has a short offset.
+func lengthen(short fsop.Cookie) fsop.Cookie {
+	switch {
+	case short <= afterDotDot:
+		return short
+	case short >= shortAfterAll-1:
+		return afterAll
+	}
+	return (short+1)<<shortShift - 1
+}
+
 func (ops *nameOps) readdir(r *request, dir *node) error {
 	if handleID(r) == restartHandle {
 		return unix.EACCES
@@ -38,15 +65,31 @@ func (ops *nameOps) readdir(r *request, dir *node) error {
 // replyListing answers a READDIR. shown turns an inode's number into the one that programs see. note, unless nil, is told of each entry.
 func replyListing(r *request, tree fsclient.Tree, dir ident.Ino, shown func(ident.Ino) ident.Ino, note func(fsop.Cookie, fsop.Entry)) error {
 	in, _ := fusedev.Parse[fuse.ReadIn](r)
-	if fsop.Cookie(in.Offset) >= afterAll {
+	after, end, short := fsop.Cookie(in.Offset), afterAll, in.Fh&shortHandle != 0
+	if short {
+		after, end = lengthen(after), shortAfterAll
+	}
+	if after >= afterAll {
 		r.Reply(nil)
 		return nil
 	}
 	space := r.Space(in.Size)
 	out, last, fits := dirents(space[:0:len(space)]), 0, true
-	err := listFrom(r.Context(), tree, dir, fsop.Cookie(in.Offset), func(name string, entry fsop.Entry, offset fsop.Cookie) bool {
+	var shared fsop.Cookie // the short offset of the reply's first names, if they have the same
+	err := listFrom(r.Context(), tree, dir, after, func(name string, entry fsop.Entry, offset fsop.Cookie) bool {
 		if note != nil {
 			note(offset, entry)
+		}
+		if short {
+			if offset = shorten(offset); len(out) > 0 && out[last:].offset() == offset {
+				// No offset lies between such names. They begin a reply, so that a program takes them all in one call.
+				if fits = last == 0 || shared == offset; !fits {
+					out = out[:last]
+					return false
+				}
+				out[last:].setOffset(offset - 1)
+				shared = offset
+			}
 		}
 		last = len(out)
 		fits = out.add(name, fsop.Entry{Ino: shown(entry.Ino), Type: entry.Type}, offset)
@@ -55,7 +98,7 @@ func replyListing(r *request, tree fsclient.Tree, dir ident.Ino, shown func(iden
 	if err != nil {
 		return err
 	} else if fits && len(out) > 0 {
-		out[last:].setOffset(afterAll)
+		out[last:].setOffset(end)
 	}
 	r.Reply(out)
 	return nil
@@ -94,6 +137,9 @@ func listFrom(ctx context.Context, tree fsclient.Tree, dir ident.Ino, after fsop
 
 // dirents is a run of struct fuse_dirent that stays within its capacity.
 type dirents []byte
+
+// offset returns that of the first entry.
+func (d dirents) offset() fsop.Cookie { return fsop.Cookie(binary.NativeEndian.Uint64(d[8:])) }
 
 // setOffset changes that of the first entry.
 func (d dirents) setOffset(offset fsop.Cookie) { binary.NativeEndian.PutUint64(d[8:], uint64(offset)) }

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
 
@@ -48,18 +50,46 @@ func TestASplitWriteLandsNothingPastTheLimitOfA32BitProgram(t *testing.T) {
 	wantEqual(t, "the size", a.stat("frame").Size, math.MaxInt32)
 }
 
-// Without large files, the C library's readdir fails at an offset of over 31 bits. The test needs a compiler.
+// namesOfOneShortOffset returns two names of eight letters whose cookies differ only in their lower 31 bits.
+func namesOfOneShortOffset() (string, string) {
+	seen := map[fsop.Cookie]string{}
+	for i := 0; ; i++ {
+		name := fmt.Sprintf("%08d", i)
+		short := fsop.CookieOf(name) >> 31
+		if other, taken := seen[short]; taken {
+			return other, name
+		}
+		seen[short] = name
+	}
+}
+
+// Without large files, the C library's readdir fails at an offset of over 31 bits. Buffers of each size end its calls at other names.
 func TestA32BitProgramGetsShortOffsetsInAListing(t *testing.T) {
-	knownbug.OnRequest(t, "F216")
 	a, b := twoMounts(t)
-	a.write("one", "")
-	a.write("two", "")
-	must(t, b.run32(`
-		static char list[4096];
-		int length = call(getdents64, call(open, (int)".", 0, 0), (int)list, sizeof list);
-		for (int at = 0; at < length; at += *(short *)(list + at + 16))
-			if (*(long long *)(list + at + 8) > 0x7fffffff) return 0;
-		return length > 0;`))
+	one, two := namesOfOneShortOffset()
+	names := []string{one, two}
+	for i := range 20 {
+		names = append(names, fmt.Sprintf("name%04d", i))
+	}
+	sum := 0
+	for _, name := range names {
+		a.write(name, "")
+		sum += int(binary.LittleEndian.Uint16([]byte(name[6:])))
+	}
+	must(t, b.run32(fmt.Sprintf(`
+		static char list[1024];
+		int fd = call(open, (int)".", 0, 0);
+		for (int room = 64; room <= sizeof list; room += 32) {
+			int count = 0, sum = 0, length;
+			call(lseek, fd, 0, 0);
+			while (count < 100 && (length = call(getdents64, fd, (int)list, room)) > 0)
+				for (int at = 0; at < length; at += *(short *)(list + at + 16), count++) {
+					if (*(long long *)(list + at + 8) > 0x7fffffff) return 0;
+					if (list[at + 19] != '.') sum += *(unsigned short *)(list + at + 25);
+				}
+			if (length < 0 || count != %d || sum != %d) return 0;
+		}
+		return 1;`, len(names)+2, sum)))
 }
 
 // cpio's default format keeps 16 bits of the number, and takes linked files that share those for one file.

@@ -54,8 +54,12 @@ func (ops *nameOps) opendir(r *request, dir *node) error {
 		}
 		return err
 	}
+	out := fuse.OpenOut{OpenFlags: unchangingFolder}
+	if r.Thread().IsNarrow() { // The listing that the kernel keeps has others' offsets.
+		out = fuse.OpenOut{Fh: shortHandle, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	}
 	if ops.immutables.final(new(dir.lastAttr()), fsop.FixedAttrs) { // so its owners and its ".." stay too
-		r.Reply(fusedev.Bytes(&fuse.OpenOut{OpenFlags: unchangingFolder}))
+		r.Reply(fusedev.Bytes(&out))
 		return nil
 	}
 	ops.mu.Lock()
@@ -70,13 +74,13 @@ func (ops *nameOps) opendir(r *request, dir *node) error {
 		ops.removeOpen(dir, r.Unique)
 		return err
 	}
-	r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: r.Unique}))
+	r.Reply(fusedev.Bytes(&fuse.OpenOut{Fh: r.Unique | out.Fh}))
 	return nil
 }
 
 func (ops *nameOps) releasedir(r *request, dir *node) error {
 	in, _ := fusedev.Parse[fuse.ReleaseIn](r)
-	ops.removeOpen(dir, in.Fh)
+	ops.removeOpen(dir, in.Fh&^shortHandle)
 	return acknowledge(r, nil)
 }
 

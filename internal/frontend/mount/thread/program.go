@@ -2,8 +2,10 @@ package thread
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path"
 	"strings"
@@ -27,6 +29,24 @@ func (id ID) link(name string) (string, error) {
 func (id ID) Runs(program string) bool {
 	file, _ := id.link("exe")
 	return path.Base(file) == program
+}
+
+// IsNarrow reports whether the thread is known to run a 32-bit program. The vector that the kernel gave it at its start has
+// pairs of a small tag and a value, so only pairs of 32-bit words can look like large tags.
+func (id ID) IsNarrow() bool {
+	var text [256]byte
+	if length, err := calls.read(id, text[:]); err == nil { // This needs no open, and settles it for nearly all.
+		if call, err := parseCall(text[:length]); err == nil && !call.narrow {
+			return false
+		}
+	}
+	vector, _ := id.read("auxv")
+	for ; len(vector) >= 16; vector = vector[16:] {
+		if binary.NativeEndian.Uint64(vector) > math.MaxUint32 {
+			return true
+		}
+	}
+	return false
 }
 
 // OpenFile is a descriptor, and what it leads to.
