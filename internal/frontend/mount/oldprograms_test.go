@@ -92,6 +92,23 @@ func TestA32BitProgramGetsShortOffsetsInAListing(t *testing.T) {
 		return 1;`, len(names)+2, sum)))
 }
 
+// Such a readdir also fails at an inode number of over 32 bits, which all of a snapshot's are. The test needs a compiler.
+func TestA32BitProgramGetsShortInodeNumbersInAListing(t *testing.T) {
+	knownbug.OnRequest(t, "F216")
+	needRoot(t)
+	a, b := twoMounts(t)
+	name := snapshotName()
+	a.write("frame", "")
+	a.shoal("snapshot", "create", name)
+	defer a.shoal("snapshot", "delete", name)
+	must(t, folder{t: t, root: b.past(name, "")}.run32(`
+		static char list[4096];
+		int length = call(getdents64, call(open, (int)".", 0, 0), (int)list, sizeof list);
+		for (int at = 0; at < length; at += *(short *)(list + at + 16))
+			if (*(unsigned long long *)(list + at) > 0xffffffff) return 0;
+		return length > 0;`))
+}
+
 // cpio's default format keeps 16 bits of the number, and takes linked files that share those for one file.
 func TestTheFilesOfAFolderDifferInTheLowBitsOfTheirNumbers(t *testing.T) {
 	knownbug.Open(t, "F211", "the count of different numbers")

@@ -16,6 +16,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/tier"
 	"github.com/shoal-fs/shoal/internal/server/watermark"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -72,6 +73,19 @@ func TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead(t *t
 }
 
 func TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime(t *testing.T) {
+	salvageAMisdatedCheckpoint(t, func(*world) {})
+}
+
+func TestASalvageOfACopiedBucketDoesNotBelieveACheckpointsWrongTime(t *testing.T) {
+	knownbug.Open(t, "G37", "after a write that is lost")
+	salvageAMisdatedCheckpoint(t, func(w *world) {
+		copied := w.NewBucket()
+		w.must(simcluster.CopyBucket(w.ctx, w.Bucket, copied))
+		w.must(simcluster.CopyBucket(w.ctx, copied, w.Bucket))
+	})
+}
+
+func salvageAMisdatedCheckpoint(t *testing.T, beforeSalvage func(*world)) {
 	simulate(t, simcluster.Options{Seed: 87, Shards: 1}, func(w *world) {
 		const ahead = 5 * time.Minute
 		for _, by := range []time.Duration{ahead, -ahead} {
@@ -86,6 +100,7 @@ func TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime(t *testing.
 		w.Wipe(simcluster.AllNodes)
 		w.must(w.Bucket.Delete(w.ctx, []string{watermark.Key(w.config().Cluster)}))
 		time.Sleep(2 * ahead)
+		beforeSalvage(w)
 		if bound := w.plan(salvage.Options{}).KeptBefore(); bound.After(written) {
 			w.Errorf("it gives a time %v after a write that is lost", bound.Sub(written))
 		}
