@@ -58,4 +58,4 @@ What was left was first written into the guarantees as assumptions. That weakene
 Two cases are fixed: [a checkpoint's wrong time](bugs/G34-a-wrong-time-that-has-passed.md) and [a killed removal's outcome](bugs/G38-a-wrong-calendar-forgets-a-killed-removal.md). Two are known issues, whose files have the options.
 
 - [G36](bugs/G36-a-node-believes-its-first-calendar.md): rule 2 believes a calendar that the store's clock shares at the start, and any that lasts a day. `finalize --after`, `slow --for` and `--expires` believe the operator's, since a node's is no surer and a credential can be issued with none running.
-- [G37](bugs/G37-a-salvage-orders-runs-by-the-calendar.md): a salvage without the watermarks believes a checkpoint's time. It no longer orders runs by times alone.
+- [G37](bugs/G37-a-salvage-orders-runs-by-the-calendar.md): a salvage believes a checkpoint's time unless a later watermark or the store's time for its object contradicts that.

@@ -23,7 +23,7 @@ Only the chosen one was built.
 - **The cache knows no rule of access.** It asks a node with `may-serve`, which applies that node's own lists and its check of projects. A copy of the lists would have needed a proof of freshness all the same.
   An answer counts for 3 s, and is renewed through a random node while it is in use. An answer about a project's file is not kept, since a file can leave its project and then be written.
 - **A mount uses connections of its own,** with a new secret. Its greeting to a node carries the secret that makes it that client, and a cache could have used that to give up the mount's locks.
-- **Any credential that reaches the mount's files may serve it.** To demand a client's would have put a credential that can write on the cache. The price is that the holder of a read-only one, who also takes over the cache's address, could send wrong bytes. A role for caches would close that, but 0.5.0 refuses a certificate with a unit that it does not know.
+- **Any credential that reaches the mount's files may serve it.** To demand a client's would have put a credential that can write on the cache. The price is that the holder of a read-only one, who also takes over the cache's address, could send wrong bytes. A role for caches [has since closed that](bugs/W117-a-read-only-credential-can-pose-as-a-cache.md).
 - **No program waits to learn whether a failed cache is back.** A timed penalty would have cost a cut-off cache's mounts 3 s at each end of it. A copy of a read goes there in the background instead.
 - **What the office writes is not kept.** A writer does not learn its chunks' names, and the owner merges writes into them. Fetching them back after a close would double the traffic for files that nobody there reads.
 

@@ -16,11 +16,18 @@ With a calendar that was behind, and a history that lacks its last entry, the la
 | has none, and they disagree | It refuses, until the operator passes `--unlisted-runs keep` or `drop`. |
 | is of a release up to 0.2.0, which names no life and skips no epochs | It refuses likewise. |
 
-**Passed over.** To refuse whenever an entry is missing would also stop the repeat of a salvage, whose own seals have no entry. So a wrong calendar still decides wrongly if the undone run's entry was deleted before the backup was copied in, since the restored run then skipped no epochs.
+**Passed over.** To refuse whenever an entry is missing would also stop the repeat of a salvage, whose own seals have no entry. So a wrong calendar still decided wrongly if the undone run's entry was deleted before the backup was copied in, since the restored run then skipped no epochs.
 
 **Cost.** One more flag after [a way back to 0.2.0](O42-the-way-back-without-watermarks.md), if the configuration and the watermarks are both lost. That bug's test now demands the refusal, and then the same tree as before.
 
 **Tests.** `fsck.TestASalvageWithNoWatermarksBringsBackNoUndoneRunWhoseCalendarWasAhead`, which was marked, and `TestASalvageRefusesToGuessWhetherARunWasUndone`.
 
-**Still open.** Without later watermarks, nothing contradicts [a checkpoint's wrong time](G34-a-wrong-time-that-has-passed.md), so the report can vouch for too much. The store's own time for the object could, but our listings do not carry that. Nothing was tried.
-`fsck.TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime` is marked.
+**The second fix.** Without later watermarks, nothing contradicted [a checkpoint's wrong time](G34-a-wrong-time-that-has-passed.md), so the report could vouch for too much. Listings now carry the store's own time for each object, and so do the stand-in's.
+
+- A seal or a watermark whose time is over a minute after its object was stored vouches for nothing. The store's time cannot stand in for it, since changes were acknowledged while the object was on its way.
+- Such a seal of an unlisted run is taken for later only if the store's time says so too. Otherwise the salvage asks for `--unlisted-runs`.
+
+That costs one more listing for each reading of the watermarks. A store whose clock is over a minute behind makes a salvage without watermarks give no time. For the watermarks, the store's present error is allowed for.
+`fsck.TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime`, which was marked, `TestASalvageDoesNotBelieveTheWrongTimesOfItsLastWatermarks` and `TestASalvageDoesNotTakeAnUnlistedRunForTheLastByItsWrongCalendar` fail without the store's times. `TestAStoresWrongClockCostsASalvageNoWatermark` is for the allowance.
+
+**Still open.** There is no second witness if the store's clock was as wrong, or if the object has been copied since. `TestASalvageOfACopiedBucketDoesNotBelieveACheckpointsWrongTime` is marked.

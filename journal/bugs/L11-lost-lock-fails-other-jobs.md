@@ -6,7 +6,7 @@
 
 **Cause.** Every fill and every lowering of the size needed the write lease, which the fenced descriptor ruled out.
 
-**Fix.** While no descriptor that could store has asked for a page, fills beside a fenced one go under a read lease, and any write-back is refused. If fills are refused, the size is lowered without a lease. Once the old holder has mapped the file, other jobs' mappings there still fail until it closes, since they would share its pages.
+**Fix.** While no descriptor that could store has asked for a page, fills beside a fenced one go under a read lease, and any write-back is refused. If fills are refused, the size is lowered without a lease. Once the old holder has mapped the file, other jobs' mappings there still fail until it closes, since they would share its pages. Since [F219](F219-a-lost-lock-reads-through-the-page-cache.md) they also fail while the lock's own descriptor can read.
 
 **Test.** `mount.TestALostLockLetsNoDescriptorChangeTheFile`.
 

@@ -10,7 +10,7 @@
 
 **Our wrong guess** was to map every user in every command. A second tester, a model, saw an import give its copies the host's groups, since the local files' ids were not mapped. A system container with its own mount would have had the wrong user too.
 
-**What stays.** `import`, `export` and the Go client take all ids as their namespace numbers them.
+**What stays.** The Go client takes all ids as its namespace numbers them. `import` and `export` do so [only on request](O230-an-import-in-a-user-namespace.md).
 
 **Cost.** `warm` fails for a user who may not read all that is named.
 
