@@ -6,7 +6,7 @@
 
 **Cause.** Any credential that reached a mount's files could serve it.
 
-**Fix.** `shoal credential issue --role cache` makes a read-only credential that may serve, and sets `Policy.CacheRole` for good. Mounts get that with their routing tables, and check it at each call, so an open connection ends too. A cache with another role then refuses to start, and fails `/healthz`. The setting needs level 7, and outlives the configuration as ACLs do.
+**Fix.** `shoal credential issue --role cache` makes a read-only credential that may serve, and sets `Policy.CacheRole` for good. Mounts get that with their routing tables, and check it at each call, so an open connection ends too. A cache with another role then refuses to start, and fails `/healthz`. The setting needs level 7, which the command checks too: in a trial, a node of 0.6.0 ignored the request and answered with success. It outlives the configuration as ACLs do.
 
 | Option | Verdict |
 | --- | --- |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/bucket"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/control"
@@ -16,6 +17,12 @@ import (
 
 // ChangePolicy returns once every node that answers has the change. Running clients hear of it within a second or so.
 func (c *Cluster) ChangePolicy(ctx context.Context, change config.PolicyChange) error {
+	if change.DemandCacheRole { // A node of 0.6.0 would answer as if it had obeyed.
+		err := c.watch(ctx, func(string) {}, func(s *sight) (bool, error) { return true, level.CacheRole.Check(s.Level) })
+		if err != nil {
+			return err
+		}
+	}
 	if err := c.ask(ctx, &planner.Request{Policy: &change}); err != nil {
 		return err
 	}
