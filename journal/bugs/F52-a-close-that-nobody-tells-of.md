@@ -23,13 +23,14 @@ One mount made 652, 578 and 853 without [the look at a closing writer's fate](..
 - The answer to a change says whether somebody watches its file or folder. The Go client's `Close` of such a file waits for the owner. Four clients made 995 to 1,148 files a second unwatched, and 789 to 877 beside a watcher, in three runs each on four busy cores. That includes the watcher's own work.
 - A mount or a Go client that ends waits up to 10 s for such words, in place of 1 s.
 - A write that was made but cancelled in a long cut left its client with an earlier version, so its close passed for a late one. The owner now answers a close with any later change of the same client, which tells again unless it has reopened the file.
+- A Go client's end waits those 10 s for every such word, since a watcher may have come after the last write. So `FS.Close` in an outage can take 10 s in place of 1, if a close is untold. A mount does not, since programs wait for its successor meanwhile.
 
 **What is left.** A mount learns that a close was the last only from RELEASE, which the kernel sends after `close(2)` has returned. So a machine that dies or is cut off for good just then looks like one that died just before.
 We designed a word at each FLUSH, which would count once the mount had been silent for a minute, and did not build it. Each command of `{ a; b; } > frame` sends a FLUSH, so a death during `b` would finish half a frame. That window is as long as the job, where the gap is one round trip, and an early `close` is the worse fault.
-The gap also stays for a mount that ends in an outage of over 10 s, and for a Go program whose file nobody watched at its last write.
+The gap also stays for a mount that ends in an outage of over 10 s, and, for a file that nobody watched at its last write, for one that ends in any outage, or a Go program that exits in one without `FS.Close`.
 
 **Tests.** `mount.TestClosesOutliveServingProcesses`, `TestTheCloseThatEndsALazyUnmountIsTold`, `TestAForcedUnmountFinishesNoOpenFile`, `watch.TestASuccessorTellsAtOnceOfTheFilesThatAreClosed` and `fsclient.TestADraftOutlastsTheWordOfItsClose` are for the fix. The first fails without either the early word or the saved flag. The second at first passed with the unmount's step left out. The mount's own descriptors of folders had kept the file system alive, so the kernel dropped no release. The test now waits until those are closed, and fails without the step.
 `mount.TestTheStopOfABusyMountTellsOfEachClose` and `watch.TestACloseIsToldThoughItsProgramExitsAtOnce` fail without the last two parts.
 `watch.TestACloseIsToldAfterAWriteInDoubt`, `TestACloseIsToldThoughItsClientEndsInAnOutage` and `TestACloseIsToldThoughItsClientDiesAtOnce` are for the second fix. The last two were marked, and had a fault that lasted until after `Close` had returned, which a `Close` that waits cannot meet. Their faults now end by themselves, and their watcher starts before the write.
 `watch.TestACloseIsToldThoughItsMountDiesAtOnce` is marked as expected to fail.
-So is `TestACloseIsToldToAWatcherThatCameAfterTheLastWrite`. `TestAnEvictedClientsCloseOfAWatchedFileReturns` is for a fault of the second fix, which a tester, a model, found: the waiting `Close` repeated its word for as long as its client was refused.
+`TestACloseIsToldToAWatcherThatCameAfterTheLastWrite` was, until the end of a Go client waited. `TestAnEvictedClientsCloseOfAWatchedFileReturns` is for a fault of the second fix, which a tester, a model, found: the waiting `Close` repeated its word for as long as its client was refused.

@@ -14,7 +14,7 @@ const (
 	// gatherClosesFor is the pause after a shard has been told of closes. A lone close is told at once.
 	gatherClosesFor = 50 * time.Millisecond
 	mostGathered    = 128
-	// lastWatchedWithin is how long a client's end waits to tell of closes for which a watcher waits. It outlasts a change of owner.
+	// lastWatchedWithin is how long a client's end waits to tell of closes for which a watcher may wait. It outlasts a change of owner.
 	lastWatchedWithin = 10 * time.Second
 )
 

@@ -77,7 +77,8 @@ func (c *Client) finishTelling() {
 	awaitAll(ctx, &c.refunds.underWay)
 	c.FlushCloses(ctx)
 	awaitAll(ctx, &c.making.givingUp)
-	if c.drafts.awaited(c.closings.untold()...) {
+	// A watcher may have come since the last write. A successor would tell that one, and programs wait for its start.
+	if c.trace == nil || c.drafts.awaited(c.closings.untold()...) {
 		ctx, cancel := context.WithTimeout(c.life, lastWatchedWithin)
 		defer cancel()
 		c.FlushCloses(ctx)

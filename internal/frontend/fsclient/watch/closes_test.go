@@ -330,9 +330,8 @@ func TestAnEvictedClientsCloseOfAWatchedFileReturns(t *testing.T) {
 	})
 }
 
-// The writer has not learnt that anybody watches, so its Close does not wait.
+// The writer has not learnt that anybody watches, so only the end of its client waits.
 func TestACloseIsToldToAWatcherThatCameAfterTheLastWrite(t *testing.T) {
-	knownbug.Open(t, "F52", "a finished file has only")
 	withHalfAFrame(t, func(f *farm, frame *client.File, events feed) {
 		f.Kill(simcluster.AllNodes)
 		time.AfterFunc(3*time.Second, func() { f.Start(simcluster.AllNodes) })
