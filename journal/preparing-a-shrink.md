@@ -7,7 +7,7 @@ and also up to four times each leaver's memory in chunks, most of them frames th
 
 ## The design
 
-A drain by command of a third of the nodes or more now has three stages, which the configuration records.
+A drain by command of a third of the nodes or more now has three stages, which the configuration records. This is the design of 0.6.0. The waves of its second stage [gained nothing under 4,000 clients](resizing-under-4000-clients.md#waves-and-stages), and each node now takes 32 shards at a time.
 
 | Stage | What happens | It ends |
 | --- | --- | --- |

@@ -28,7 +28,7 @@ func drainCommand() *cobra.Command {
 Name all that are to leave at once, and no shard moves twice. A drain that would leave one zone is refused. If this
 command is interrupted the drain goes on: repeat the command to follow it, or add --undo.
 
-If a third of a busy cluster's nodes or more leave, the drain takes a minute or two, so that programs hardly notice it.
+If a third of a busy cluster's nodes or more leave, the drain is prepared first, so that programs hardly notice it.
 SIGTERM hurries a node.
 
 A machine that comes back under a drained name waits, until --undo. The autoscaler does not start it either.`,

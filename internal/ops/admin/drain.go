@@ -69,15 +69,13 @@ func (c *Cluster) drain(ctx context.Context, progress func(DrainProgress), reque
 
 // shrinkStage describes the stage of a config.Shrink, or returns "".
 func (s *sight) shrinkStage() string {
-	var toCopy, pushing, late int
+	var toCopy, pushing int
 	for _, report := range s.view().Alive {
 		n := s.NodeByBoot(report.Boot)
 		switch {
 		case n == nil:
 		case !n.Departing():
-			if toCopy += int(report.Shrink.ShardsToCopy); report.Shrink.Congested {
-				late++
-			}
+			toCopy += int(report.Shrink.ShardsToCopy)
 		case !report.CachePushed:
 			pushing++
 		}
@@ -86,7 +84,7 @@ func (s *sight) shrinkStage() string {
 	case config.Preparing:
 		return fmt.Sprintf("preparing, with the metadata of %d shards and the hot chunks of %d nodes to copy", toCopy, pushing)
 	case config.Moving:
-		return fmt.Sprintf("moving shards in waves, with %d of the nodes that stay too busy for more", late)
+		return "moving shards"
 	case config.Lending:
 		return "letting the leaving nodes go, a few at a time"
 	default:

@@ -11,7 +11,7 @@ import (
 // steps of an ordinary drain, and gives nobody any authority. So the planner may end it at any moment.
 type Shrink struct {
 	Stage ShrinkStage
-	// Began is the epoch of the drain, Since that of the stage, and Step that of the last wave. Began <= Since <= Step.
+	// Began is the epoch of the drain, Since that of the stage, and Step that of the last exits. Began <= Since <= Step.
 	Began, Since, Step ident.Epoch
 }
 
@@ -23,7 +23,7 @@ const (
 	NoShrink ShrinkStage = iota
 	// Preparing copies hot metadata and chunks to the nodes that stay, while those are still idle.
 	Preparing
-	// Moving hands the shards off in waves.
+	// Moving hands the shards off, each to a former owner if it can.
 	Moving
 	// Lending lets the leavers go a few at a time. The rest still lend what they have cached.
 	Lending

@@ -92,6 +92,13 @@ func (p *plan) balanceOwners(open []*node) {
 	}
 }
 
+const (
+	// waveEvery spaces out a growth's waves of handoffs.
+	waveEvery = 2 * time.Second
+	// A wave grows with each waveScalesAt shards that a node has, so that the waves are about as many in any cluster.
+	waveScalesAt = 100
+)
+
 // growsInWaves reports whether a busy cluster has at least doubled, and can afford to spread the moves out. Each epoch and each
 // move costs all clients some work, which would otherwise fall into a few seconds. Nodes whose commits are late need relief at once.
 func (p *plan) growsInWaves(surplus map[*node]int) bool {

@@ -11,17 +11,11 @@ import (
 )
 
 // A busy cluster shrinks in the stages of config.Shrink, so that the nodes which stay do their extra work before they have all
-// the load, and take that load on a little at a time. See journal/preparing-a-shrink.md.
+// the load. See journal/preparing-a-shrink.md.
 const (
 	// LongestPreparation and longestShrink bound the first stage, and all of them.
 	LongestPreparation = 45 * time.Second
 	longestShrink      = 4 * time.Minute
-
-	// waveEvery spaces out the waves of handoffs. A node whose commits are late sits them out for up to longestWavePause.
-	waveEvery        = 2 * time.Second
-	longestWavePause = 8 * time.Second
-	// A wave is waveShards for each waveScalesAt of a node's share, so that the waves are about as many in any cluster.
-	waveScalesAt = 100
 
 	// In each exitsEvery, a fifth of the leavers may go, or leastExits. Each takes its clients' connections with it.
 	exitsEvery = time.Second
@@ -29,7 +23,7 @@ const (
 )
 
 var (
-	waveShards = limit.Declare("shards that a node takes in one wave", 8, 1)
+	homewardMoves = limit.Declare("shards that a node takes at once in a prepared shrink", 32, 1)
 	// A cluster with less load than this for each node that stays has nobody to spare.
 	loadWorthSparing = limit.Declare("load for which a shrink is prepared", 200, 1)
 )
@@ -84,8 +78,8 @@ func (p *plan) followShrink() {
 		p.Enter(stage)
 		p.changed = true
 	}
-	if stage == config.Moving && (p.Shrink.Since == p.Epoch || p.age(p.Shrink.Step) >= waveEvery) {
-		p.moveWave(leavers)
+	if stage == config.Moving {
+		p.moveHome(leavers)
 	}
 }
 
@@ -98,35 +92,22 @@ func (p *plan) idle(nodes int) bool {
 	return !loadWorthSparing.Reached(load / nodes)
 }
 
-// moveWave gives some more of the leavers' shards to each node that has settled in with the last ones.
-func (p *plan) moveWave(leavers []*node) {
+// moveHome hands off as many of the leavers' shards as the nodes that stay can take at once.
+func (p *plan) moveHome(leavers []*node) {
 	var shards []ident.Shard
 	for _, n := range leavers {
 		shards = append(shards, n.owns...)
 	}
 	slices.Sort(shards)
 	receivers := p.nodesThat((*node).mayOwn)
-	shares, scale := p.shareOut(shards, receivers), max(1, p.ShardsOfEach()/waveScalesAt)
+	shares := p.shareOut(shards, receivers)
 	for _, to := range receivers {
-		if to.report.Shrink.Congested && p.age(p.lastArrival(to)) < longestWavePause {
-			continue
-		}
-		for rest := shares[to]; !waveShards.Reached(to.moving/scale) && len(rest) > 0; rest = rest[1:] {
+		for rest := shares[to]; !homewardMoves.Reached(to.moving) && len(rest) > 0; rest = rest[1:] {
 			if p.settled(rest[0]) {
 				p.handOff(rest[0], to)
-				p.Shrink.Step = p.Epoch
 			}
 		}
 	}
-}
-
-// lastArrival returns the epoch in which the node was last given a shard, or in which the stage began if that is later.
-func (p *plan) lastArrival(n *node) ident.Epoch {
-	last := p.Shrink.Since
-	for _, shard := range n.owns {
-		last = max(last, p.Shards[shard].Newest().Epoch)
-	}
-	return last
 }
 
 // shareOut deals shards so that the receivers end with equal shares. Within that, each goes to a node that has owned it before.

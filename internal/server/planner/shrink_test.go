@@ -69,10 +69,8 @@ func TestABusyClusterShrinksInStagesAndItsShardsGoHome(t *testing.T) {
 	n.expect(config.Preparing, 48, 12)
 
 	n.say = func(int, *planner.Report) {}
-	n.run(time.Second)
-	n.expect(config.Moving, 48+3*8, 12)
-	n.run(2 * time.Second)
-	n.expect(config.Moving, 48+6*8, 12)
+	n.run(time.Second / 2)
+	n.expect(config.Moving, 48+3*32, 12)
 	for waited := time.Duration(0); waited < 20*time.Second && len(n.c.Nodes) == 12; waited += time.Second / 2 {
 		n.run(time.Second / 2)
 	}
@@ -81,17 +79,6 @@ func TestABusyClusterShrinksInStagesAndItsShardsGoHome(t *testing.T) {
 	n.expect(config.NoShrink, 192, 3)
 	if moved := movedShards(n.day, n.c); moved > 0 {
 		t.Errorf("%d shards are not back with their day owners", moved)
-	}
-}
-
-func TestWavesWaitForANodeWhoseCommitsAreLate(t *testing.T) {
-	n := newNight(t)
-	n.say = func(number int, r *planner.Report) { r.Shrink.Congested = number == 0 }
-	if n.run(7 * time.Second); n.owns(1) != 16 || n.owns(3) == 48 {
-		t.Fatalf("the late node owns %d shards, of the day nodes' %d", n.owns(1), n.owns(3))
-	}
-	if n.run(4 * time.Second); n.owns(1) != 24 {
-		t.Fatalf("after a long wait the late node owns %d shards", n.owns(1))
 	}
 }
 
@@ -111,12 +98,14 @@ func TestADeadlineOrAFaultOrAnIdleClusterSkipsTheStages(t *testing.T) {
 		"a day node dies":   func(n *night) { n.silence(n.c.Nodes[0].Boot) },
 		"nobody works":      func(n *night) { n.say = func(_ int, r *planner.Report) { r.Load = 0 } },
 	} {
-		for _, after := range []time.Duration{0, time.Second} {
+		for after, stage := range map[time.Duration]config.ShrinkStage{0: config.Preparing, time.Second / 2: config.Moving} {
 			if name == "nobody works" && after > 0 {
 				continue
 			}
 			n := newNight(t)
-			n.run(after)
+			if n.run(after); n.c.Shrink.Stage != stage {
+				t.Fatalf("after %v the stage is %q", after, n.c.Shrink.Stage)
+			}
 			strike(n)
 			if n.run(3 * time.Second); n.c.Shrink.Stage != config.NoShrink || n.owns(3) != 192 {
 				t.Errorf("%s after %v: the stage is %q, and the day nodes own %d shards", name, after, n.c.Shrink.Stage, n.owns(3))
