@@ -20,7 +20,7 @@ import (
 // Each field of the configuration is in one of these lists.
 var (
 	// keptAlways outlasts both kinds of restore, and a salvage without the configuration.
-	keptAlways = strings.Fields("Level Offered Policy.Slowings Policy.ACLs Policy.Audit Snapshots.Schedule")
+	keptAlways = strings.Fields("Level Offered Policy.Slowings Policy.ACLs Policy.Audit Policy.CacheRole Snapshots.Schedule")
 	// keptWithMarks outlasts all but a restore from a backup, which has no snapshots.
 	keptWithMarks = strings.Fields("Snapshots.Kept Snapshots.Freed Snapshots.Dropped Snapshots.Drops")
 	// keptInPlace concerns this tree's credentials, machines or backups, and so outlasts only a salvage.
@@ -51,7 +51,7 @@ func TestEachFieldOfTheConfigurationHasAFate(t *testing.T) {
 		}
 	}
 	atSite(t, simcluster.Options{Seed: 1, Shards: 1}, func(s *site) {
-		s.ok(s.Admin().ChangePolicy(s.ctx, config.PolicyChange{AllowACLs: true, Audit: new(true), Slow: &config.Slowing{User: 7, Ops: 1, Until: 1 << 40}}))
+		s.ok(s.Admin().ChangePolicy(s.ctx, config.PolicyChange{AllowACLs: true, Audit: new(true), DemandCacheRole: true, Slow: &config.Slowing{User: 7, Ops: 1, Until: 1 << 40}}))
 		s.ok(s.Admin().ScheduleSnapshots(s.ctx, time.Hour, 2, nil))
 		time.Sleep(20 * time.Second)
 		vault := s.NewBucket()
