@@ -202,7 +202,8 @@ func (c *comparison) outlier(n *node, floor time.Duration) (config.Fault, time.D
 		if fault == config.UnreachedByClients && n.report.Clients.Queued { // The crowd would only follow its shards.
 			continue
 		}
-		if fault == config.SlowNetwork && n.report.Clients.Queued { // Its echoes wait for rounds of the turnstile.
+		// Its echoes wait for rounds of the turnstile. So do all its other probes, unless it does less than its share.
+		if n.report.Clients.Queued && (fault == config.SlowNetwork || n.report.Work >= max(lightWork, c.typicalWork-c.typicalWork/4)) {
 			usual = max(usual, crowdedEcho)
 		}
 		if c.saturated && n.doesItsShare(n.carries(fault), c.typicalTraffic[part]) {

@@ -114,3 +114,28 @@ func TestABusyNodeMustBeMuchSlowerToLoseItsPlace(t *testing.T) {
 		}
 	}
 }
+
+// A full processor delays every probe. To relieve the node would move its clients to the next, and empty its cache.
+func TestANodeWhoseClientsQueueKeepsItsPlaceWhileItDoesItsShare(t *testing.T) {
+	for name, test := range map[string]struct {
+		work   uint32
+		slow   probe.Sample
+		blamed bool
+	}{
+		"its process runs late":   {work: 5000, slow: probe.Sample{Late: 100, Sync: 100}},
+		"its disk is really slow": {work: 5000, slow: probe.Sample{Sync: 400}, blamed: true},
+		"its host starves it":     {work: 2000, slow: probe.Sample{Late: 100}, blamed: true},
+	} {
+		m := newProbedModel(t, 12)
+		m.run(probe.Window)
+		m.slow, m.amend = map[ident.NodeName]probe.Sample{"n3": test.slow}, func(report *planner.Report) {
+			m.addProbes(report)
+			if report.Work = 5000; m.c.NodeByBoot(report.Boot).Name == "n3" {
+				report.Work, report.Clients.Queued = test.work, true
+			}
+		}
+		if m.run(time.Minute); len(m.faulty()) > 0 != test.blamed {
+			t.Errorf("%s: %v are faulty", name, m.faulty())
+		}
+	}
+}
