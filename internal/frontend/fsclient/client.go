@@ -233,11 +233,9 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
-	c.meetNodes(random, opts.Addrs)
 	c.spawn(c.followNodes)
-	c.spawn(func() { c.router.FollowContacts(c.life, c.holder.SetContacts) })
 	c.spawn(c.keep)
-	c.router.PreconnectAsClient(c.holder.Follow)
+	c.attend(random, opts.Addrs, opts.Secret != wire.Secret{})
 	return c, nil
 }
 

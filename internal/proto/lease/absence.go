@@ -197,6 +197,15 @@ func (t *Table) NoteUser(holder ident.Client) {
 	}
 }
 
+// GrantOrNote is Grant for a reply that tells the shard's position whether or not anything is leased.
+func (t *Table) GrantOrNote(holder ident.Client, keys ...fsop.Key) fsop.Grant {
+	grant := t.Grant(holder, keys...)
+	if grant.Term == 0 {
+		t.NoteUser(holder)
+	}
+	return grant
+}
+
 // NoteHolders records who holds a file's attributes, before a change revokes them.
 func (t *Table) NoteHolders(file ident.Ino) {
 	t.mu.Lock()

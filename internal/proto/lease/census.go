@@ -16,8 +16,8 @@ import (
 const (
 	// censusLasts is small beside silentAfter.
 	censusLasts = 2 * time.Second
-	// retellSilentAfter is when a successor is sent all the silent holders again, in case a handoff has failed.
-	retellSilentAfter = 30 * time.Second
+	// keepSentFor is how long a successor is sent only the holders that have newly fallen silent.
+	keepSentFor = 30 * time.Second
 
 	// longAgo is before every reading of a clock, and can be subtracted from one.
 	longAgo = clock.Instant(math.MinInt64 / 4)
@@ -26,6 +26,7 @@ const (
 // census is the awaited holders at one moment. All the node's tables share it, so a dead holder costs only those that it has used.
 // It is never changed.
 type census struct {
+	serial    uint64 // It differs between nodes, and is never zero.
 	at        clock.Instant
 	holders   []counted // Those that were heard last come first.
 	silent    map[ident.Client]bool
@@ -41,13 +42,21 @@ type counted struct {
 
 type censusTaker struct {
 	mu     sync.Mutex
-	latest *census               // It is nil once it is outdated.
+	latest *census // It is nil once it is outdated.
+	taken  uint64
 	sent   map[string]sentCensus // It says what each successor has lately been told.
+	got    map[string]gotCensus  // It says what each earlier owner has last told this node.
 }
 
+// sentCensus counts as known only what the successor has named since, because a handoff may fail at any point.
 type sentCensus struct {
-	wholeAt clock.Instant
-	last    *census
+	wholeAt        clock.Instant
+	known, offered *census
+}
+
+type gotCensus struct {
+	serial uint64
+	at     clock.Instant
 }
 
 func (g *Grantor) takeCensus() *census {
@@ -58,7 +67,8 @@ func (g *Grantor) takeCensus() *census {
 	if c.latest != nil && now.Sub(c.latest.at) < censusLasts {
 		return c.latest
 	}
-	all := &census{at: now, silent: map[ident.Client]bool{}, leastTold: math.MaxInt64}
+	c.taken++
+	all := &census{serial: (uint64(g.id) + 2*c.taken) | 1, at: now, silent: map[ident.Client]bool{}, leastTold: math.MaxInt64}
 	g.eachAwaited(func(s *session, now clock.Instant) {
 		h := counted{holder: s.holder, heard: s.heard, told: s.toldThrough(), silent: s.silent(now)}
 		if s.rough {
@@ -71,7 +81,7 @@ func (g *Grantor) takeCensus() *census {
 		}
 	})
 	slices.SortFunc(all.holders, func(a, b counted) int { return cmp.Or(cmp.Compare(b.heard, a.heard), cmp.Compare(a.holder, b.holder)) })
-	maps.DeleteFunc(c.sent, func(_ string, sent sentCensus) bool { return now.Sub(sent.wholeAt) >= retellSilentAfter })
+	maps.DeleteFunc(c.sent, func(_ string, sent sentCensus) bool { return now.Sub(sent.wholeAt) >= keepSentFor })
 	c.latest = all
 	return all
 }
@@ -83,24 +93,40 @@ func (c *censusTaker) outdate() {
 	c.latest = nil
 }
 
-// newlySilent returns the silent holders that a successor has not been sent in this batch of handoffs.
-func (c *censusTaker) newlySilent(all *census, successor string) (holders []ident.Client) {
+// newlySilent returns the silent holders that a successor is not known to have heard of.
+func (c *censusTaker) newlySilent(all *census, successor Successor) (holders []ident.Client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	sent, known := c.sent[successor]
-	if !known {
-		sent = sentCensus{wholeAt: all.at, last: &census{}}
+	sent := c.sent[successor.Addr]
+	switch {
+	case sent.offered != nil && sent.offered.serial == successor.Census:
+		sent.known = sent.offered
+	case sent.known == nil || sent.known.serial != successor.Census:
+		sent = sentCensus{wholeAt: all.at, known: &census{}}
 	}
-	for i := 0; sent.last != all && i < len(all.holders); i++ {
-		if h := &all.holders[i]; h.silent && !sent.last.silent[h.holder] {
+	for i := 0; sent.known != all && i < len(all.holders); i++ {
+		if h := &all.holders[i]; h.silent && !sent.known.silent[h.holder] {
 			holders = append(holders, h.holder)
 		}
 	}
-	if sent.last = all; c.sent == nil {
-		c.sent = map[string]sentCensus{}
-	}
-	c.sent[successor] = sent
+	sent.offered = all
+	c.sent[successor.Addr] = sent
 	return holders
+}
+
+// noteGot follows a handoff that has told this node all the silent holders of a census.
+func (c *censusTaker) noteGot(from string, serial uint64, now clock.Instant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.got, func(_ string, got gotCensus) bool { return now.Sub(got.at) >= keepSentFor })
+	c.got[from] = gotCensus{serial, now}
+}
+
+// CensusFrom returns what Successor.Census is for the node at addr.
+func (g *Grantor) CensusFrom(addr string) uint64 {
+	g.census.mu.Lock()
+	defer g.census.mu.Unlock()
+	return g.census.got[addr].serial
 }
 
 // Senders sorts the node's silent holders by whether a change of theirs may be on its way to one shard. A client sends one

@@ -36,7 +36,7 @@ func (w *world) withDead(name string, dead ident.Client) node {
 }
 
 func (o *owner) exportTo(to node) []byte {
-	return o.Export(Successor{Addr: to.Addr, KnowsTakeovers: true})
+	return o.Export(Successor{Addr: to.Addr, Census: to.CensusFrom(o.node.Addr), KnowsTakeovers: true})
 }
 
 func TestTheDeadCostATableNothingAfterATakeover(t *testing.T) {
@@ -55,6 +55,17 @@ func TestTheDeadCostATableNothingAfterATakeover(t *testing.T) {
 			if w.open(to, state); len(to.Awaited()) != dead {
 				w.Errorf("the successor awaits %d holders", len(to.Awaited()))
 			}
+		}
+	})
+}
+
+func TestASuccessorLearnsOfTheSilentThoughItsFirstHandoffFails(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const dead = 3 * mostNamed
+		from, to := w.withDead("n3", dead), w.node("n4")
+		w.open(from, nil).exportTo(to) // The reply is lost.
+		if w.open(to, w.open(from, nil).exportTo(to)); len(to.Awaited()) != dead {
+			w.Errorf("the successor awaits %d holders of %d", len(to.Awaited()), dead)
 		}
 	})
 }
@@ -141,6 +152,20 @@ func TestOnlyTheSilentUsersOfAShardMayHaveSentItAChange(t *testing.T) {
 		}
 		if unknown, _ := w.open(n, nil).Senders().Unknown(100); len(unknown) != 100 {
 			w.Errorf("after a takeover, %d holders may have used the shard", len(unknown))
+		}
+	})
+}
+
+func TestAReaderThatGetsNoLeaseMayStillHaveSentAChange(t *testing.T) {
+	inWorld(t, func(w *world) {
+		n := w.withDead("n3", 0)
+		o := w.open(n, nil)
+		time.Sleep(2 * fsop.KeepRepliesFor)
+		n.poll(100)
+		o.GrantOrNote(1) // All that it has read is about to change.
+		time.Sleep(2 * forgetAfter)
+		if known := o.Senders().Known; len(known) != 1 {
+			w.Errorf("%v are known to have used the shard", known)
 		}
 	})
 }

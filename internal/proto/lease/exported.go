@@ -27,6 +27,9 @@ type exported struct {
 	TakenOverFor time.Duration
 	TakenOverAt  ident.Pos
 	AllTold      bool
+	// Census is the serial of the silent holders that the node at From has now told of. It is zero from a node of 0.6.0.
+	From   string
+	Census uint64
 }
 
 type exportedTerm struct {

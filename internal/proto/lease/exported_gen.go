@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0001 := range z.Terms {
 		o, err = z.Terms[za0001].MarshalMsg(o)
@@ -48,6 +48,8 @@ func (z *exported) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.AllTold)
+	o = msgp.AppendString(o, z.From)
+	o = msgp.AppendUint64(o, z.Census)
 	return
 }
 
@@ -167,6 +169,22 @@ func (z *exported) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Census, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Census")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -193,7 +211,7 @@ func (z *exported) Msgsize() (s int) {
 	for za0003 := range z.Missed {
 		s += z.Missed[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + z.TakenOverAt.Msgsize() + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.DurationSize + z.TakenOverAt.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.From) + msgp.Uint64Size
 	return
 }
 

@@ -123,6 +123,7 @@ func NewGrantor(opts GrantorOptions) *Grantor {
 		addr: opts.Addr, nodes: opts.Nodes, register: register{lists: map[grantorID]datedAttendance{}},
 		peers: opts.Peers, forwarders: opts.Forwarders, forwarderShare: cmp.Or(opts.ForwarderShare, defaultForwarderShare),
 	}
+	g.census.sent, g.census.got = map[string]sentCensus{}, map[string]gotCensus{}
 	g.closed, g.close = context.WithCancel(context.Background())
 	pollMethod.Handle(opts.Server, g.servePoll)
 	confirmMethod.Handle(opts.Server, g.serveConfirm)

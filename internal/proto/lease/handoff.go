@@ -44,6 +44,7 @@ func (g *Grantor) OpenOn(ahead Copy, shard ident.Shard, ownerLease func() clock.
 		t.takeover.allTold = true
 	}
 	t.inheritMissed(state.Missed)
+	g.census.noteGot(state.From, state.Census, t.opened)
 	earlier, err := t.inherit(state.Terms)
 	if err != nil {
 		t.Close()
@@ -133,6 +134,8 @@ type Successor struct {
 	Pollers []ident.Client
 	// Copy is the serial of the copy that it has, or zero.
 	Copy uint64
+	// Census names the silent holders that it has already been told of by this node, or is zero. It comes from its Grantor.
+	Census uint64
 	// KnowsTakeovers means that it need not be told each holder that a takeover has lost track of.
 	KnowsTakeovers bool
 }
@@ -216,8 +219,9 @@ func (t *Table) handOver(successor Successor) (state exported, sets holderSets, 
 	} else {
 		t.eachTerm(func(s *session, held *term) { carry(s, *held) })
 	}
+	missed, census := t.exportMissed(successor)
 	return exported{
-		Terms: terms, Missed: t.exportMissed(successor),
+		Terms: terms, Missed: missed, From: g.addr, Census: census,
 		TakenOverFor: max(to.at.Sub(t.takeover.at), time.Nanosecond), TakenOverAt: t.takeover.pos, AllTold: t.takeover.allTold,
 	}, sets, true
 }

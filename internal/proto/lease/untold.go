@@ -121,7 +121,7 @@ func (t *Table) Untold(inherited, last ident.Pos) map[ident.Client]ident.Pos {
 
 // exportMissed returns the untold holders that the successor cannot work out, and the silent ones that it has not just been told of.
 // It may have joined since those last polled, and must know of them if it takes another shard over. It needs t.mu.
-func (t *Table) exportMissed(successor Successor) (missed []missedHolder) {
+func (t *Table) exportMissed(successor Successor) (missed []missedHolder, censusSerial uint64) {
 	g, over := t.grantor, &t.takeover
 	all, named := g.takeCensus(), maps.Clone(t.untold)
 	for i := 0; !over.allTold && i < len(all.holders); i++ {
@@ -150,12 +150,12 @@ func (t *Table) exportMissed(successor Successor) (missed []missedHolder) {
 	for holder, u := range named {
 		add(holder, u, true)
 	}
-	for _, holder := range g.census.newlySilent(all, successor.Addr) {
+	for _, holder := range g.census.newlySilent(all, successor) {
 		if _, has := named[holder]; !has {
 			add(holder, untold{}, false)
 		}
 	}
-	return missed
+	return missed, all.serial
 }
 
 // inheritMissed is for a table that is not in use yet.

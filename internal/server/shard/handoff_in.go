@@ -70,7 +70,7 @@ func (o *owner) transferIn(s *assignment, cfg *config.Config, previous config.Se
 		return err
 	}
 	connected.Wait()
-	req.Pollers, req.LeaseCopy = h.Grantor.Pollers(), leases.Serial()
+	req.Pollers, req.LeaseCopy, req.Census = h.Grantor.Pollers(), leases.Serial(), h.Grantor.CensusFrom(from.Addr)
 	resumed, err := h.pace.pause(o.ctx)
 	if err != nil {
 		return err

@@ -87,7 +87,8 @@ func (o *owner) transferOut(ctx context.Context, req *handoffRequest) error {
 	err = o.commits.Quiesce(ctx, func(q commit.Quiescence) {
 		store, reply.OnlyChanges = o.commits.Export(uint64(req.Copy))
 		leases = o.leases.Export(lease.Successor{
-			Addr: req.Addr, Pollers: req.Pollers, Copy: req.LeaseCopy, KnowsTakeovers: level.TakeoverTimes.Open(o.host.config.Load().Level),
+			Addr: req.Addr, Pollers: req.Pollers, Copy: req.LeaseCopy, Census: req.Census,
+			KnowsTakeovers: level.TakeoverTimes.Open(o.host.config.Load().Level),
 		})
 		reply.StoreBytes, reply.Ages = len(store), o.oldestAges()
 		reply.Open = o.liveness.open.export(q.PausedAt, o.host.Grantor.Missed)

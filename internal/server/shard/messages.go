@@ -94,6 +94,7 @@ type handoffRequest struct {
 	Paced     bool           // only 0.3.0 uses it
 	Pollers   []ident.Client `msg:",limit=262144"` // in a yield: as in lease.Successor
 	LeaseCopy uint64         // the same, for its Copy
+	Census    uint64         // the same, for its Census
 }
 
 type previewReply struct {

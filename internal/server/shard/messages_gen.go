@@ -532,8 +532,8 @@ func (z *finishRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Shard.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Shard")
@@ -561,6 +561,7 @@ func (z *handoffRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.LeaseCopy)
+	o = msgp.AppendUint64(o, z.Census)
 	return
 }
 
@@ -658,6 +659,14 @@ func (z *handoffRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Census, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Census")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -676,7 +685,7 @@ func (z *handoffRequest) Msgsize() (s int) {
 	for za0001 := range z.Pollers {
 		s += z.Pollers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -46,7 +46,7 @@ func (o *owner) grantUnchanging(v commit.View, holder ident.Client, keys []fsop.
 	if RuleNoGrant.Kept() {
 		keys = slices.DeleteFunc(keys, o.commits.Changing)
 	}
-	grant := o.leases.Grant(holder, keys...)
+	grant := o.leases.GrantOrNote(holder, keys...)
 	grant.Pos = o.commits.VisibleThrough()
 	grant.Unvouched = o.log.MustSkip()
 	return grant

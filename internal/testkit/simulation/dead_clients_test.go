@@ -17,13 +17,31 @@ import (
 // killClients returns the ids of so many that have died without using any shard but the root's.
 func (w world) killClients(count int) (dead []ident.Client) {
 	for i := range count {
-		dead = append(dead, w.client(fmt.Sprint("dead", i)).ID())
+		client := w.client(fmt.Sprint("dead", i))
+		w.attr(client, ident.Root)
+		dead = append(dead, client.ID())
 	}
 	time.Sleep(30 * time.Second)
 	for i := range count {
 		w.Net.Crash(fmt.Sprint("dead", i), false)
 	}
 	return dead
+}
+
+func TestNoNodeAwaitsAClientThatHasNeverAskedForAnything(t *testing.T) {
+	t.Parallel()
+	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
+		client := w.client("worker")
+		for want := range 2 {
+			time.Sleep(20 * time.Second)
+			for _, node := range w.Names(simcluster.AllNodes) {
+				if known := w.Joined(node).Stats().Leases.Holders; known != want {
+					w.Errorf("%s knows of %d clients, and should know of %d", node, known, want)
+				}
+			}
+			w.attr(client, ident.Root)
+		}
+	})
 }
 
 func TestAShardMarksNoDeadClientThatHasNotUsedIt(t *testing.T) {
