@@ -8,6 +8,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/calltrace"
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/retry"
+	"github.com/shoal-fs/shoal/internal/base/waits"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -15,7 +16,7 @@ const (
 	shortestBackoff = time.Millisecond
 	longestBackoff  = 100 * time.Millisecond
 	// The pauses of a crowd grow further, to backoffEach for each client. A new table ends any of them.
-	backoffEach, crowdsBackoff = 125 * time.Microsecond, 500 * time.Millisecond
+	backoffEach, crowdsBackoff = 125 * time.Microsecond, waits.Retry
 	// hintsInARow is how many hints are followed between two pauses, since nodes can point at each other.
 	hintsInARow = 2
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/base/retry"
+	"github.com/shoal-fs/shoal/internal/base/waits"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 )
 
@@ -26,7 +27,7 @@ const (
 	// may wait for the same slow node. They still hear of a new table by their long polls.
 	refreshEach, vainRefreshEach = 500 * time.Microsecond, 2 * time.Millisecond
 	// The gap is longer if nodes were slow to say that they have nothing newer, since each slow call asks for a refresh.
-	slowRefreshFactor, longestRefreshGap = 16, 2 * time.Second
+	slowRefreshFactor, longestRefreshGap = 16, waits.News
 )
 
 // Refresh has the router look for a newer table soon. It never blocks, and wishes are merged.

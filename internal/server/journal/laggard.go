@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/waits"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 )
 
@@ -14,11 +15,11 @@ const (
 	// A replica that is slowerBy times slower than a log's other two, or is out of service, holds nothing back.
 	slowerBy = 4
 	// A change waits for up to laggardPatience, since a node that is left alone in its zone may be unable to keep up.
-	laggardPatience = 2 * time.Second
+	laggardPatience = waits.GivingWay
 	// In a longer queue no change would wait. So one that is older still waits, up to farPatience, for a replica that should be
 	// able to keep up, and is farLag behind.
 	farLag      = 500 * time.Millisecond
-	farPatience = 7 * time.Second
+	farPatience = waits.FarLaggard
 )
 
 // awaitsLaggard reports whether a change should wait for the slowest of its replicas too. A repeated change does not wait again:

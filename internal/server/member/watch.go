@@ -11,6 +11,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/clock"
 	"github.com/shoal-fs/shoal/internal/base/creds"
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/waits"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/proto/route"
@@ -57,6 +58,9 @@ const (
 	// surveyTimeout is how long a survey waits for each node.
 	surveyTimeout = time.Second
 )
+
+// A verdict comes within its share of the time for which a call may wait. A node may have answered just after a tick.
+const _ = uint64(waits.Verdict - time.Duration(busyTicks+1)*tick)
 
 // poller is the last poll from one watcher.
 type poller struct {

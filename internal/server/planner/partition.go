@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/base/waits"
 	"github.com/shoal-fs/shoal/internal/proto/config"
 	"github.com/shoal-fs/shoal/internal/server/probe"
 )
@@ -23,6 +24,9 @@ const (
 
 // BusyPatience is how much longer a node at which clients queue may be silent, to all or to one other.
 const BusyPatience = 1750 * time.Millisecond
+
+// A cut costs a node its place within the share of a verdict.
+const _ = uint64(waits.Verdict - cutAfter - BusyPatience)
 
 // BucketTimeout is how long the bucket must fail a node while it answers the planner, to cost the node its place. That is
 // longer than a node takes to notice that an outage is over.

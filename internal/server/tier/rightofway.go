@@ -3,10 +3,10 @@ package tier
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shoal-fs/shoal/internal/base/waits"
 	"github.com/shoal-fs/shoal/internal/proto/chunk"
 )
 
@@ -15,7 +15,7 @@ const (
 	yieldingBytes = 2 * chunk.Size
 	leastYielding = 32 << 10
 	// longestYield bounds what that adds to a read.
-	longestYield = 2 * time.Second
+	longestYield = waits.GivingWay
 )
 
 // rightOfWay lets the flushes that empty a full journal go before cold reads. A link is shared by connections, and each
