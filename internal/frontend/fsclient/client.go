@@ -233,9 +233,11 @@ func Dial(ctx context.Context, opts Options) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("cannot reach the cluster at %s: %w", strings.Join(opts.Addrs, ", "), err)
 	}
+	c.meetNodes(random, opts.Addrs)
 	c.spawn(c.followNodes)
+	c.spawn(func() { c.router.FollowContacts(c.life, c.holder.SetContacts) })
 	c.spawn(c.keep)
-	c.attend(random, opts.Addrs, opts.Secret != wire.Secret{})
+	c.router.PreconnectAsClient(c.holder.Follow)
 	return c, nil
 }
 

@@ -3,7 +3,6 @@ package fsclient
 import (
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
@@ -26,31 +25,6 @@ func (c *Client) followNodes() {
 		}
 		known = table
 	}
-}
-
-// attend makes the client known to the nodes, which await it from then on, for up to a day if it falls silent. One that has asked
-// no owner for anything holds nothing, and so waits with that. A lasting one may have taken over what an earlier process held.
-func (c *Client) attend(random *rand.Rand, seeds []string, lasting bool) {
-	var attending atomic.Bool
-	begin := func() {
-		attending.Store(true)
-		c.meetNodes(random, seeds)
-		c.spawn(func() { c.router.FollowContacts(c.life, c.holder.SetContacts) })
-	}
-	if lasting {
-		begin()
-	} else {
-		c.spawn(func() {
-			if _, err := await(c.life, c.router.Used()); err == nil {
-				begin()
-			}
-		})
-	}
-	c.router.PreconnectAsClient(func(addr string) {
-		if attending.Load() {
-			c.holder.Follow(addr)
-		}
-	})
 }
 
 // meetNodes polls each node of the circle once. That makes the connections ahead of the first calls, and lets replicas answer early.

@@ -27,7 +27,6 @@ var errNoOwner = wire.Errorf(wire.NotOwner, "the shard has no owner")
 // ctx ends. A try that hangs at a node which has lost the shard has its context ended, with an Unreachable cause.
 // That context also ends when try returns.
 func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context.Context, addr string) error) error {
-	r.markUsed()
 	if err := r.Ready(ctx); err != nil {
 		return err
 	}
@@ -71,9 +70,6 @@ func (r *Router) Do(ctx context.Context, shard ident.Shard, try func(ctx context
 		addr = v.addrAfter(shard, addr, failure.Code)
 	}
 }
-
-// Used is closed once Do has been called.
-func (r *Router) Used() <-chan struct{} { return r.used }
 
 // Call is Do for one call that has no payload either way.
 func Call[Req, Resp any](ctx context.Context, r *Router, c *wire.Client, method wire.Method[Req, Resp], shard ident.Shard, req *Req) (reply *Resp, _ error) {

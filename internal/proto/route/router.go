@@ -42,8 +42,6 @@ type Router struct {
 	goroutines    sync.WaitGroup
 	refreshWanted chan struct{} // holds at most one wish
 	crowdChanged  chan struct{} // holds at most one signal, for FollowContacts
-	used          chan struct{}
-	markUsed      func()
 	tries         tries
 	detours       detours
 	complaints    complaints
@@ -89,8 +87,6 @@ func NewRouter(options Options) *Router {
 		detours:       detours{troubled: map[string]bool{}},
 		complaints:    complaints{last: map[complaint]time.Time{}},
 	}
-	r.used = make(chan struct{})
-	r.markUsed = sync.OnceFunc(func() { close(r.used) })
 	if r.log == nil {
 		r.log = slog.New(slog.DiscardHandler)
 	}

@@ -11,15 +11,14 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
 // killClients returns the ids of so many that have died without using any shard but the root's.
 func (w world) killClients(count int) (dead []ident.Client) {
 	for i := range count {
-		client := w.client(fmt.Sprint("dead", i))
-		w.attr(client, ident.Root)
-		dead = append(dead, client.ID())
+		dead = append(dead, w.client(fmt.Sprint("dead", i)).ID())
 	}
 	time.Sleep(30 * time.Second)
 	for i := range count {
@@ -28,18 +27,15 @@ func (w world) killClients(count int) (dead []ident.Client) {
 	return dead
 }
 
-func TestNoNodeAwaitsAClientThatHasNeverAskedForAnything(t *testing.T) {
-	t.Parallel()
+func TestNoNodeAwaitsADeadClientThatHasNeverAskedForAnything(t *testing.T) {
+	knownbug.Open(t, "V204", "still awaits")
 	inWorld(t, simcluster.Options{Seed: 1, Shards: 1}, func(w world) {
-		client := w.client("worker")
-		for want := range 2 {
-			time.Sleep(20 * time.Second)
-			for _, node := range w.Names(simcluster.AllNodes) {
-				if known := w.Joined(node).Stats().Leases.Holders; known != want {
-					w.Errorf("%s knows of %d clients, and should know of %d", node, known, want)
-				}
+		w.killClients(1)
+		time.Sleep(3 * time.Minute)
+		for _, node := range w.Names(simcluster.AllNodes) {
+			if known := w.Joined(node).Stats().Leases.Holders; known > 0 {
+				w.Errorf("%s still awaits %d clients", node, known)
 			}
-			w.attr(client, ident.Root)
 		}
 	})
 }
