@@ -34,6 +34,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Where render night's time goes](where-the-time-goes.md). At full size, what do the machines and the calls wait for, and how far is that from the limit?
 - [Serving a crowd without losing the nodes](crowds.md). How do heartbeats get past thousands of handshakes?
 - [Idle traffic that does not grow with the cluster](idle-traffic.md). Why did 120 idle nodes send 400 MB/s?
+- [What an idle process costs](idle-processes.md). Why did sixty idle nodes use more than two cores?
 - [Connections among 20,000 clients and 300 nodes](connections.md). How do we avoid connecting everybody to everybody?
 - [One busy shard, and its handoff](one-busy-shard.md). Why did one shard stop at 37,000 operations a second with idle cores?
 - [How an owner hides changes, and what it does not keep](owner.md). What do readers see while a change waits for its commit?

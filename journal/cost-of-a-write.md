@@ -37,7 +37,7 @@ Commit 19efdc4e has each behind a letter, and a4006896 removed them. Fifteen clu
 | No check of the file's name | 0.89 | 0.90 | 0.97 | The check stays, but asks only for the inode number |
 | Huge pages for the heap | 0.94 | 0.90 | 0.92 | Kept. A node takes about 30 MB more |
 | No lease on the file's attributes | 0.97 | 0.96 | 0.96 | Renewals stop after 256 writes, until somebody asks |
-| Socket calls that bypass the runtime | 0.98 | 0.96 | 0.99 | Kept through 0.5.0, which is 8371325a. Then deleted, since 2% is within this trial's noise, and they needed unsafe code |
+| Socket calls that bypass the runtime | 0.98 | 0.96 | 0.99 | Kept through 0.5.0, which is 8371325a. Then deleted, since 2% is within this trial's noise, and they needed unsafe code. They [came back for idle processes](idle-processes.md) |
 | The goroutines that sync are reused | 0.99 | 0.97 | 0.98 | Kept |
 | Files are zeroed in small folios | 1.00 | 0.98 | 1.00 | Kept |
 | A timer slack of 2 ms for the monitor | 0.99 | 0.86 | 0.97 | It needs a privilege, and would leave processors held by reads of a slow disk |

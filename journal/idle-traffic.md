@@ -20,7 +20,7 @@ These were measured together, on loopback, with one run for each row. The second
 | 120 | 32 cores of a quiet EPYC | 6.5 | 3.35 | 16,200 |
 | 300, ten seconds after a growth that had not settled in 80 s | the same | 76 | 14 | 137,500 |
 
-The goal of 2 cores is missed. A profile has a quarter in the scheduler's wake-ups and a third in heartbeats, and no other large cost. Fewer timers, or slower heartbeats for a shard that nobody uses, would be next.
+The goal of 2 cores is missed. A profile has a quarter in the scheduler's wake-ups and a third in heartbeats, and no other large cost. Fewer timers, or slower heartbeats for a shard that nobody uses, would be next. [Fewer wake-ups](idle-processes.md) later halved it.
 The 300 were healthy at the end, but 15 were not yet active after 80 s, and at least one was on probation for stalling. Their traffic is four times what the smaller cluster predicts, and was not traced.
 
 In the simulator a node sent 57 messages a second among 12, and 61 among 48. `TestIdleTrafficDoesNotGrowWithTheCluster` guards that.
