@@ -12,3 +12,5 @@ One machine has no room for 4,000 clients beside 60 nodes: with 800 the load fil
 5. On the same machines, what does a resize cost whole render tasks, beside 9fe1c195, and where does their time go?
 
 The smallest layout that answers the first four is the tester's: a machine for each node, so that a node can be paused or lose power alone, and 24 machines of load. The fifth needs more machines of load, which are borrowed only for it.
+
+## Waves and stages
