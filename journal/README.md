@@ -183,6 +183,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 ## Tests and tools
 
 - [One queue for all tests](test-queue.md). Why is `go test ./...` not enough?
+- [Tests on crowded cores](tests-on-crowded-cores.md). Which tests failed by chance, and why?
 - [The table of counts](table-of-counts.md). How are a call's requests, commits and syncs pinned exactly on a busy machine?
 - [One command for every comparison](comparing-speeds.md). How are two file systems or releases set side by side?
 - [The simulator](simulator.md). How is the real code run through faults under virtual time?

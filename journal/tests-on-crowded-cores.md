@@ -1,0 +1,29 @@
+# Tests on crowded cores
+
+One run of CI failed a single test by chance. So we looked for other such tests before the release of 0.7.0.
+
+## Method
+Each test ran in a process of its own under the race detector, at `nice 19`, on cores that had five to ten runnable threads each. Tests took two to thirty times as long as in CI.
+New tests in virtual time also ran without the detector, but with its shuffled run queue (`randomizeScheduler` in the runtime, set through `-overlay`). That is several times cheaper.
+For each failure that came again, a build that printed its replies and revocations ran until it failed too.
+
+## What was fixed
+| Test | Cause | At fault |
+| --- | --- | --- |
+| `mount.TestTheNewOwnerOfAFolderThatIsOnlyHeldCanChmodItAtOnce` | [A look-up got no lease](bugs/S13-new-owner-of-an-open-folder.md). | the mount |
+| `mount.TestTheKernelsSizeIsRightAfterALongWriteThatATruncationHasOvertaken` | [A revocation gave up after 250 ms](bugs/A59-a-truncation-overtakes-a-long-write.md). | the mount |
+| `csidriver.TestNewPodsStartAfterAnEvictionAndARefusedMountIsDropped` | [A refusal's code depended on which mounts were left](bugs/E210-refused-pods-keep-an-evicted-mount.md). | the driver |
+| `volume.TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull` | [One missing file changed the size of all](bugs/V206-a-small-journal-disk-that-fills.md). | the volume |
+| Any test of Samba, twice | `smbd` listens before its notify daemon has registered, and refuses its shares until then. The tests now wait for that. | the tests |
+
+## What needs far worse starvation than CI's
+These tests were not eased.
+
+| Test | What it took |
+| --- | --- |
+| `mount.TestARefusedWriterRefusesNoStart` | Confirmations of over 100 ms added up to 3.5 s, so the node suspended the mount. A writer got in as its term ran out, which is [U6](bugs/U6-running-program-can-be-overwritten.md). |
+| `mount.TestAShrinkClearsNothingThatIsWrittenLater`, with writable mappings | The mount's lease lapsed while the kernel had yet to clear a page, which then showed zeros for 0.1 s. The lease was probably ending for a suspension too. An earlier failure was not traced. |
+| `mount.TestALongWriteIsMadeOnceWhateverItsShape` | It took 410 s in place of 15, so a timer's request fell into each of its six tries. |
+| Any test's start of a cluster, three times | Its processes did not answer within a few seconds. |
+
+Most old tests ran only two or three times, so one that fails a run in fifty would probably have been missed.
