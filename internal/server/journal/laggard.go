@@ -17,7 +17,8 @@ const (
 	// A change waits for up to laggardPatience, since a node that is left alone in its zone may be unable to keep up.
 	laggardPatience = waits.GivingWay
 	// In a longer queue no change would wait. So one that is older still waits, up to farPatience, for a replica that should be
-	// able to keep up, and is farLag behind.
+	// able to keep up, and is farLag behind. It does not if the replica would not have caught up by then, as after a time in
+	// which it counted as slower.
 	farLag      = 500 * time.Millisecond
 	farPatience = waits.FarLaggard
 )
@@ -41,6 +42,7 @@ func (t *ticket) awaitsLaggard(now clock.Instant) bool {
 		if !working || f.keepsUp(largeLane, now) || speed*slowerBy <= usual {
 			return false
 		}
-		return waited < laggardPatience || !v.outnumbered[node.Zone] && float64(f.peer.backlog.bytes[largeLane].Load()) > speed*farLag.Seconds()
+		lag := float64(f.peer.backlog.bytes[largeLane].Load()) / speed
+		return waited < laggardPatience || !v.outnumbered[node.Zone] && lag > farLag.Seconds() && lag < (farPatience-waited).Seconds()
 	})
 }

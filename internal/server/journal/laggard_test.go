@@ -100,20 +100,22 @@ func TestAnOldChangeWaitsOnlyForAThirdReplicaThatShouldKeepUp(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		waited time.Duration
+		owed   int64 // in records, of which it takes about three in 2 s
 		alter  func(v *view, laggard *config.Node)
 		waits  bool
 	}{
-		"a sound replica":       {laggardPatience, func(*view, *config.Node) {}, true},
-		"a very old change":     {farPatience, func(*view, *config.Node) {}, false},
-		"a zone's last node":    {laggardPatience, func(v *view, n *config.Node) { v.outnumbered = map[ident.Zone]bool{n.Zone: true} }, false},
-		"a node out of service": {0, func(_ *view, n *config.Node) { n.Fault = config.SlowNetwork }, false},
+		"a sound replica":       {laggardPatience, 4, func(*view, *config.Node) {}, true},
+		"a replica far behind":  {laggardPatience, 16, func(*view, *config.Node) {}, false},
+		"a very old change":     {farPatience, 4, func(*view, *config.Node) {}, false},
+		"a zone's last node":    {laggardPatience, 4, func(v *view, n *config.Node) { v.outnumbered = map[ident.Zone]bool{n.Zone: true} }, false},
+		"a node out of service": {0, 4, func(_ *view, n *config.Node) { n.Fault = config.SlowNetwork }, false},
 	} {
 		setup{nodes: replicas}.run(t, func(w *world) {
 			l := w.takeover("r0", replicas)
 			time.Sleep(farPatience)
 			s, laggard := l.service, l.followers[0].peer
 			s.congestedUntil.Store(int64(s.clock.Now().Add(time.Minute)))
-			laggard.backlog.add(largeLane, 8*volume.MaxPayload, s.clock)
+			laggard.backlog.add(largeLane, c.owed*volume.MaxPayload, s.clock)
 			time.Sleep(time.Second)
 			laggard.backlog.acknowledged(laneBytes{largeLane: volume.MaxPayload}, s.clock.Now())
 
