@@ -20,6 +20,8 @@ type Maker struct {
 	Surrendered []fsop.Key
 	// Spared collects those of the keys that it turns out to hold.
 	Spared []fsop.Key
+	// Counted says that the change has revoked its keys once already, as an intent does. It must not pass for a second, which would make them hot.
+	Counted bool
 }
 
 // of returns the client that has surrendered the key, or zero.

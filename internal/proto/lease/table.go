@@ -126,7 +126,7 @@ func (t *Table) RevokeFor(maker *Maker, keys []fsop.Key) *Recall {
 	}
 	r := t.recall(keys, maker, now)
 	for i, key := range keys {
-		if by := maker.of(key); by == 0 || !slices.Contains(keys[:i], key) {
+		if by := maker.of(key); !maker.Counted && (by == 0 || !slices.Contains(keys[:i], key)) {
 			t.heat.changed(key, by, r != nil && t.recalled[key] == r, now)
 		}
 	}

@@ -109,7 +109,8 @@ func (o *owner) leaseSize(ctx context.Context, req *fsop.InodeRequest) (*fsop.St
 }
 
 // leaseRetaken grants a lease that its holder takes again at once after a revocation. It adds the lease on the file's bytes
-// if nothing is about to change them.
+// if it has any, and nothing is about to change them. An empty file is mostly opened to be written, and the first write
+// would have to recall that lease from its own writer.
 func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fsop.Key) (*fsop.StatReply, error) {
 	reply := &fsop.StatReply{}
 	return reply, o.viewBytes(ctx, func(v commit.View) error {
@@ -130,7 +131,8 @@ func (o *owner) leaseRetaken(ctx context.Context, req *fsop.InodeRequest, key fs
 			return err
 		}
 		keys := []fsop.Key{key}
-		if data := fsop.DataKey(req.Ino); !o.commits.Changing(data) && v.Holds[fsop.AttrKey(req.Ino)] == 0 && inode.Writer == 0 {
+		data := fsop.DataKey(req.Ino)
+		if inode.Size > 0 && !o.commits.Changing(data) && v.Holds[fsop.AttrKey(req.Ino)] == 0 && inode.Writer == 0 {
 			keys = append(keys, data)
 		}
 		reply.Inode, reply.Grant = *inode, o.leases.Insist(req.Holder, keys...)

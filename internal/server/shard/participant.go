@@ -12,6 +12,7 @@ import (
 	"github.com/shoal-fs/shoal/internal/base/ident"
 	"github.com/shoal-fs/shoal/internal/base/wire"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
+	"github.com/shoal-fs/shoal/internal/proto/lease"
 	"github.com/shoal-fs/shoal/internal/server/namespace"
 	"github.com/shoal-fs/shoal/internal/server/shard/commit"
 )
@@ -144,6 +145,7 @@ func (o *owner) finish(ctx context.Context, req *finishRequest) (*wire.Empty, er
 	var intent *namespace.Intent
 	return &wire.Empty{}, o.commits.Propose(ctx, &commit.Proposal{
 		Exempt: true,
+		Maker:  &lease.Maker{Counted: true},
 		Build: func(t *namespace.Txn) (err error) {
 			intent, err = t.Finish(req.Tx, namespace.Verdict{Prepared: req.Prepared, Published: req.Published, Attempt: req.Attempt})
 			return err
