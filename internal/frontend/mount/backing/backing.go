@@ -113,9 +113,9 @@ func (c *Conn) Start(ctx context.Context) {
 	}()
 }
 
-// register makes the kernel look a file up, and gives it to the mount's connection. The open is write-only, so it needs no handle.
+// register makes the kernel look a file up, and gives it to the mount's connection.
 func (c *Conn) register(node fusedev.NodeID) (id fusedev.BackingID, err error) {
-	err = c.openers.with(nameOf(node), unix.O_WRONLY, func(fd int) (err error) {
+	err = c.openers.withCheapest(nameOf(node), func(fd int) (err error) {
 		id, err = c.opts.Mount.AddBacking(fd)
 		return err
 	})

@@ -2,6 +2,7 @@ package backing
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -16,11 +17,13 @@ const openerThreads = 4
 type openers struct {
 	root  int
 	calls chan func()
+	// needsOpens is set once a descriptor of a path alone has been refused where an open one has not.
+	needsOpens atomic.Bool
 }
 
 // startOpeners takes over the descriptor of the hidden root. The threads can use only that, and the mount's own device.
 func startOpeners(root, mountDevice int) (*openers, error) {
-	o := &openers{root, make(chan func())}
+	o := &openers{root: root, calls: make(chan func())}
 	for range openerThreads {
 		if err := thread.RunApart(o.calls, root, mountDevice); err != nil {
 			close(o.calls)
@@ -43,6 +46,19 @@ func (o *openers) do(call func()) {
 // with opens a backing file, and calls use on the thread that has the descriptor.
 func (o *openers) with(name string, flags int, use func(fd int) error) (err error) {
 	o.do(func() { err = o.open(name, flags, use) })
+	return err
+}
+
+// withCheapest is with for a descriptor that takes no OPEN and no RELEASE, which fuse_backing_open in fs/fuse/passthrough.c accepts
+// from Linux 6.12 on. If use fails with that, it gets one that is write-only, and so needs no handle.
+func (o *openers) withCheapest(name string, use func(fd int) error) error {
+	if !o.needsOpens.Load() && o.with(name, unix.O_PATH, use) == nil {
+		return nil
+	}
+	err := o.with(name, unix.O_WRONLY, use)
+	if err == nil {
+		o.needsOpens.Store(true)
+	}
 	return err
 }
 
