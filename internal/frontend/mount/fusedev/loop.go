@@ -23,6 +23,10 @@ const (
 	// spare ones cost a lone caller cold caches.
 	minIdleWorkers, maxIdleWorkers = 2, 5
 	// Each time that none was left waiting, one more may wait until the requests' ids have risen by spareFor.
+	spareFor = 256
+	// Go's monitor preempts a goroutine that has not yielded for 10 ms, even if it has spent them in reads (retake in runtime/proc.go).
+	// It then wakes sixty times before it calms down. So a worker yields a little sooner by itself: see journal/cost-of-an-open.md.
+	yieldEvery = 7 * time.Millisecond
 
 	trimEvery = 5 * time.Second
 
@@ -83,7 +87,6 @@ type Conn struct {
 	workers            sync.WaitGroup
 	newest             newestWrites
 	late               lateCloses
-	lone               lone
 	// No request with an id below inOrderUntil has overtaken one that is still unread. The request lookedAt last renewed that.
 	inOrderUntil, lookedAt atomic.Uint64
 
@@ -112,7 +115,6 @@ func (c *Conn) Serve(ctx context.Context, handler Handler) error {
 		}
 	}()
 	go c.giveUpAbandoned()
-	c.startStandby()
 	c.addWorker()
 	c.workers.Wait()
 	return c.err
@@ -150,34 +152,23 @@ func (c *Conn) enlist(r *Request) (retire func()) {
 }
 
 func (c *Conn) work(r *Request) error {
-	for {
+	for yielded := time.Now(); ; {
 		if err := r.receive(); err != nil {
-			if xLone != 0 {
-				c.arm(unix.EPOLLIN)
-			}
 			return err
 		}
 		id := int64(r.Unique)
-		lone := c.isLone(r)
-		if left := c.idle.Add(-1); left == 0 && lone {
-			c.arm(unix.EPOLLIN)
-		} else if left == 0 {
+		if c.idle.Add(-1) == 0 {
 			c.addWorker()
 			c.spareUntil.Store(min(max(c.spareUntil.Load(), id)+spareFor, id+(maxIdleWorkers-minIdleWorkers)*spareFor))
 		}
 		c.watchBacklog(r.Unique)
 		c.dispatch(r)
 		r.releaseBuffer()
-		r.yield()
-		if lone {
-			if !c.idle.CompareAndSwap(0, 1) {
-				return nil
-			}
-			c.arm(0)
-			c.spin()
-			continue
+		if time.Since(yielded) >= yieldEvery { // It does not count as idle yet, so no request waits for this.
+			runtime.Gosched()
+			yielded = time.Now()
 		}
-		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+int64(xMin)+spare, maxIdleWorkers) {
+		if spare := max(0, c.spareUntil.Load()-id+spareFor-1) / spareFor; int64(c.idle.Load()) >= min(minIdleWorkers+spare, maxIdleWorkers) {
 			return nil
 		}
 		c.idle.Add(1)

@@ -33,7 +33,6 @@ type Request struct {
 	// arriving is not zero from before a request is read until serving has it. Its lower half is the thread that reads.
 	arriving atomic.Uint64
 	expected uint32
-	yielded  time.Duration
 
 	mu      sync.Mutex // guards what follows
 	serving serving
