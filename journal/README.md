@@ -124,6 +124,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Layers: flushing a small change to a chunk](layers.md). Why did small writes upload 81 times their bytes?
 - [When a shard flushes](when-to-flush.md). How do 100 small files come to cost one PUT?
 - [Pacing every flush](pacing-flushes.md). Why did flushes set the p99 of a steady cluster?
+- [Three tricks, each timed alone](tricks-timed-alone.md). Do the flush queue, the hushed monitor and frames near their writers gain anything?
 - [Slowing down only while that helps](slowdown.md). What if a store refuses a share of the requests at any rate?
 - [Changes that wait for a checkpoint](full-overlays.md). Why did one seed in 200 stall changes for over 10 s?
 - [Storage classes](storage-classes.md). How do cold bytes get the price of cold storage?

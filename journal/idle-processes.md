@@ -19,6 +19,7 @@ Six clusters of 60 nodes idled at once on a quiet virtual machine of 32 EPYC cor
 | **Both, and the links' watches on the grid** | **1.12, 1.13, 1.09** | **17,000** |
 
 Every row includes the local cluster's own meter, which wakes each node ten times a second.
+The finished code, 28809f41, then idled beside two releases, with journals on disk. It used **1.23, 1.03 and 0.99 cores**, against 1.32, 1.25 and 1.22 for the first version, and 2.40, 2.14 and 2.05 for 0.6.0.
 
 **Raw socket calls** do not tell the runtime, so they do not wake its monitor. They [had been deleted](cost-of-a-write.md#trials) because they do not shorten a write, which was the wrong measure for them.
 Twenty Go clients that connected to 60 nodes and made 1,000 calls a second used 6.8 to 7.1 s of processor time with them, and 7.6 to 7.9 without, in six turns each.
@@ -32,7 +33,8 @@ Twenty Go clients that connected to 60 nodes and made 1,000 calls a second used 
 **A link's watch** ticks 500 ms after a call opens, nearly always to find that it has been answered. A trace of a watcher showed 61 such timers a second. The first tick is now on the grid, and the second makes up for the shift, so a silent peer is pinged and given up exactly when it was.
 Stopping the timer at each answer was not tried: it would put two timer operations into every call.
 
-A lone write of 8 KiB is level. Its median was 926, 1,034 and 1,012 µs before, and 945, 1,120 and 1,033 with the raw calls and the grid. Builds that should be equal differed by up to 5% in those runs.
+A lone write of 8 KiB seemed slower at first: its median was 926, 1,034 and 1,012 µs before, and 945, 1,120 and 1,033 with the raw calls and the grid. That was one cluster on each side.
+With three on each, it took 1,130, 900 and 891 µs with the raw calls, and 1,129, 907 and 890 without. The grid was not timed again in that way.
 
 ## Tried and not kept
 **No reports on a flat network.** Replicas' [early answers](early-answers.md) save a hop, which is worth nothing where zones are microseconds apart. Clusters of six nodes took six turns at a frame of 560 writes of 8 KiB, with journals on disk.

@@ -34,7 +34,7 @@ Twelve Go clients ran five tasks a second, with frames of 1 MB, through 3 to 12 
 | The pace and the hedging alone | 5.8 | 1.4 | |
 | With the falling size too | 1.4; 1.8; 1.9 | 0.6; 0.9; 0.8 | 1.04; 1.03 |
 
-The store counts the bytes, and probably misses a hedge that was cut short. So that column does not show what the hedging gains. The steady phase made 315 PUTs, against 262. We did not run the falling size without the pace.
+The store counts the bytes, and probably misses a hedge that was cut short. So that column does not show what the hedging gains. The steady phase made 315 PUTs, against 262. The falling size was [later run without the queue](tricks-timed-alone.md).
 
 Where links have no limit, no gain shows. On a machine of 32 cores with full-size frames, the steady p99 was 14.5 s against 16.0 for 0.5.0, whose host was far busier. It was set by starting programs, and not by frames.
 
