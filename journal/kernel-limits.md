@@ -50,6 +50,7 @@
 - The kernel looks up the two names of a rename one after the other, and decides some errors itself. If another mount changes them in between, a rename that must fail may give EEXIST, EISDIR or ENOTDIR in place of ENOENT.
   If it changes the types of both, a legal one can fail with either of the last two.
 - Changes to one folder, and renames between folders, queue for locks that no signal ends (`lock_rename` in `fs/namei.c`). A job behind one that waits for the cluster outlives SIGKILL until that has ended or is killed too.
+  Listings and new look-ups in the folder [wait too](bugs/V209-reads-wait-behind-a-create.md).
 
 A mount that is not root's, or that cannot see its caller, has to guess how far a call has got. While other mounts change the same names:
 

@@ -36,5 +36,7 @@ The longest writes took 16.5, 8.5, 14.9 and 15.0 s, against 10.0, 14.3, 10.1 and
 **A partial fix.** A write keeps its bytes and its place through a new segment, repeated writes go by age, and the third replica's lag is bounded also in a long queue. [Failures at the peak](../failures-at-the-peak.md) has the figures, and what is left.
 On the kernel's own links, writes still took up to 12.6 and 13.7 s. We first closed the bug with a sentence in the guarantees that excused this. That was a weaker promise, so the bug is open again.
 
+A write [no longer waits](V212-a-crash-beside-a-slower-link.md) for a third replica that cannot catch up in time. That narrows the case of one slower link.
+
 **Tests.** `mount.TestWritesGoOnSoonAfterACrashBehindALongQueue` shows what is left, on request. `mount.TestWritesGoOnSoonAfterACrashOnSaturatedLinks` is costly, and runs on request. In virtual time there are `shard.TestWritesThatQueueAreNotSentAgainWhenAReplicaIsReplaced`,
 `journal.TestWritesThatHaveWaitedElsewhereAreAdmittedByAge` and `journal.TestAnOldChangeWaitsOnlyForAThirdReplicaThatShouldKeepUp`.
