@@ -2,7 +2,9 @@ package planner
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
@@ -18,6 +20,8 @@ import (
 const (
 	// cutAfter is how long a link must be silent to cost a node its place. By then a node that is silent to all is dead.
 	cutAfter = 1800 * time.Millisecond
+	// From clearlySlow on, each doubling of its probes' times counts against one end of a silent link.
+	clearlySlow = 100 * time.Millisecond
 	// shunnedTimeout takes the place of handoffTimeout when the old owner is shunned.
 	shunnedTimeout = 2 * time.Second
 )
@@ -82,7 +86,7 @@ func (n *node) cutsToLiving() (count int, longest time.Duration) {
 
 // shunCutOff shuns nodes until the rest reach each other, but leaves two zones. Those that are Down already go first,
 // so a node that comes back displaces nobody. Then goes one that loses packets, then the one with the most silent links, and of
-// equals the one that loses more, or else the newest.
+// equals the one whose probes are clearly slower, the one that loses more, or else the newest.
 func (p *plan) shunCutOff(subjects []*node) {
 	blame := func(n *node) int {
 		count, _ := n.cutsToLiving()
@@ -94,13 +98,21 @@ func (p *plan) shunCutOff(subjects []*node) {
 		}
 		return count
 	}
+	// The links of a machine that is starved fall silent one by one, and its other probes show that the first is its fault.
+	probes := sync.OnceValue(func() *comparison { return p.compare(0, failingSpan, overAThird) })
+	slowness := func(n *node) int {
+		took := probes().of[n]
+		return bits.Len64(uint64(slices.Max(took[:]) / clearlySlow))
+	}
+	worse := func(n, than *node) bool {
+		return cmp.Or(blame(n)-blame(than), slowness(n)-slowness(than), cmp.Compare(n.loss.share, than.loss.share), cmp.Compare(n.Since, than.Since)) >= 0
+	}
 	// Links that fail together are found a little apart, so once one has cost a node its place, the rest count too.
 	for timeout := cutAfter; ; {
 		var worst *node
 		for _, n := range subjects {
 			count, longest := n.cutsToLiving()
-			if !n.alive() || n.onProbation() || count == 0 || longest < timeout && n.State != config.Down ||
-				worst != nil && cmp.Or(cmp.Compare(blame(n), blame(worst)), cmp.Compare(n.loss.share, worst.loss.share), cmp.Compare(n.Since, worst.Since)) < 0 {
+			if !n.alive() || n.onProbation() || count == 0 || longest < timeout && n.State != config.Down || worst != nil && !worse(n, worst) {
 				continue
 			}
 			if zoneCount(p.nodes, func(other *node) bool { return other != n && other.lasting() }) >= config.CommitZones {
