@@ -1,6 +1,6 @@
 # V204 and V209: each departed client cost every shard
 
-**Fixed.** Found by testers, models, on real processes.
+**Fixed, but for clients that never held anything.** Found by testers, models, on real processes.
 
 **How it showed.** 32,000 programs ended without `Close`, and a node of three was killed. The survivors grew to 839 MiB under `--max-memory 576MiB`, and used 75% of a core while idle.
 With 12,000 of them, an idle cluster with an empty tree wrote 633 MiB to its bucket eleven minutes after its start. `shoal find | head` was such a program. With a resize every 50 minutes, the dead were never forgotten.
@@ -19,7 +19,9 @@ After the fix the first case peaked at 349 MiB, against 301 before the crash, an
 
 **Cost.** After a takeover among many dead clients, a shard keeps old answers for up to a day. It never keeps more of them than the marks would have been. A dead client still has a session on each node, and costs the shards that it has used.
 
-**What was not built.** A client that has never held anything is still awaited. It now costs a session and nothing more, and its contacts cannot tell what it has from other nodes.
+**What is open.** A client that has never held anything is still awaited, which costs a session on each node. We tried having a Go client begin to poll only at its first call, and took that out again.
+For some seconds after that call it was in no list of clients. If it was cut off then and all nodes restarted, its open files were purged, as `TestAnOpenFileOutlastsARestartOfAllNodesInTheCut` showed.
+A safe fix must hold the first call until the bucket's list has the client. `TestNoNodeAwaitsADeadClientThatHasNeverAskedForAnything` is marked.
 
 **Tests.** Those in `lease/departed_test.go`, `TestAShardMarksNoDeadClientThatHasNotUsedIt`, `TestAWriteOutlastsALongCutAndATakeoverAmongDeadClients` and `TestACommandSaysGoodbyeAtAHangupOrWithoutAReader`.
 The first version also noted the runners of jobs as users of a shard, which `TestANodeThatJoinsDuringAJobAwaitsNoRunner` caught.
@@ -29,3 +31,8 @@ The same tester found two more faults of this fix.
 
 - **Open files were purged** when the eight workers that stood for a ninth came back together, in 4 runs of 5. They were chosen from a census of up to 2 s before, and were no longer silent when they were checked. A holder now counts only if that same check finds it silent. `TestAHolderIsUntoldJustAsThoseThatStoodForItStopBeingSilent` shows it.
 - **A node's crash ended an import whose terminal had gone,** since a broken connection raises SIGPIPE too. Only the commands that do nothing but print now ask for that signal. That has no test of its own.
+
+Two more were found by reading, and shown in `lease/departed_test.go`. Neither was seen on real processes.
+
+- **A reader could learn a shard's position without being noted,** if it got no lease. A change that it then sent into a long cut would have had no mark. It is now noted, which takes a slot in the table (`TestAReaderThatGetsNoLeaseMayStillHaveSentAChange`).
+- **Silent clients counted as sent to a successor even if that handoff failed.** The successor now names the census that it has. Handoffs that set out together, and any to a node of 0.6.0, each carry the whole list (`TestASuccessorLearnsOfTheSilentThoughItsFirstHandoffFails`).

@@ -34,7 +34,7 @@ const (
 	// given nothing and loses nothing.
 	suspectTicks = 4
 	deadTicks    = 7
-	// A node at which clients queue has busyTicks, unless its process is known to have ended. Its shards would go to
+	// A node that is busy with clients has busyTicks, unless its process is known to have ended. Its shards would go to
 	// nodes that are as busy, and its clients would all ask those for what they had cached.
 	busyTicks = deadTicks + int(planner.BusyPatience/tick)
 	// After relayTicks, a watcher asks the others for a node's report. If one of them hears the node, only a link is down,
@@ -113,7 +113,7 @@ type peer struct {
 func (p *peer) alive() bool { return p.heard && p.missed < suspectTicks }
 
 func (p *peer) dead() bool {
-	if p.last.Report.Clients.Queued && !p.ended {
+	if p.last.Report.Busy() && !p.ended {
 		return p.missed >= busyTicks
 	}
 	return p.missed >= deadTicks

@@ -339,16 +339,19 @@ func TestANodeThatFlapsIsKeptOut(t *testing.T) {
 // When a busy node answers again, the others' reports still say that it has been silent.
 func TestABusyNodeIsCutOffOnlyAfterALongerSilence(t *testing.T) {
 	for silence, want := range map[time.Duration]config.NodeState{3 * time.Second: config.Active, 4 * time.Second: config.Down} {
-		m := newProbedModel(t, 6)
-		busy := m.node(4).Boot
-		m.amend = func(report *planner.Report) {
-			m.addProbes(report)
-			if report.Clients.Queued = report.Boot == busy; report.Boot != busy {
-				report.Unheard = []config.Silence{{Boot: busy, For: silence}}
+		for _, clients := range []planner.Clients{{Queued: true}, {Connected: 1000}} {
+			m := newProbedModel(t, 6)
+			busy := m.node(4).Boot
+			m.amend = func(report *planner.Report) {
+				if m.addProbes(report); report.Boot == busy {
+					report.Clients, report.Greeting = clients, !clients.Queued
+				} else {
+					report.Unheard = []config.Silence{{Boot: busy, For: silence}}
+				}
 			}
-		}
-		if m.run(time.Second); m.node(4).State != want {
-			t.Errorf("after a silence of %v it is %+v", silence, m.node(4))
+			if m.run(time.Second); m.node(4).State != want {
+				t.Errorf("with %+v and after a silence of %v it is %+v", clients, silence, m.node(4))
+			}
 		}
 	}
 }

@@ -26,8 +26,16 @@ const (
 	shunnedTimeout = 2 * time.Second
 )
 
-// BusyPatience is how much longer a node at which clients queue may be silent, to all or to one other.
+// BusyPatience is how much longer a node that is Busy may be silent, to all or to one other.
 const BusyPatience = 1750 * time.Millisecond
+
+// leastCrowd is how many clients it takes to keep a node busy just by connecting.
+const leastCrowd = 100
+
+// Busy reports whether clients queue at the node, or a crowd of them is connecting.
+func (r *Report) Busy() bool {
+	return r.Clients.Queued || r.Greeting && r.Clients.Connected >= leastCrowd
+}
 
 // A cut costs a node its place within the share of a verdict.
 const _ = uint64(waits.Verdict - cutAfter - BusyPatience)
@@ -47,7 +55,7 @@ func (p *plan) findCuts() {
 		}
 		for _, silence := range n.report.Unheard {
 			if other := p.byBoot[silence.Boot]; other.alive() && other != n {
-				if n.report.Clients.Queued || other.report.Clients.Queued {
+				if n.report.Busy() || other.report.Busy() {
 					silence.For -= min(silence.For, BusyPatience)
 				}
 				n.noteCut(other, silence.For)
