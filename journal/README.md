@@ -33,6 +33,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The studio's whole peak](the-peak.md). Do reads, look-ups and frames grow with the nodes, and what limits a large cluster?
 - [Where render night's time goes](where-the-time-goes.md). At full size, what do the machines and the calls wait for, and how far is that from the limit?
 - [Serving a crowd without losing the nodes](crowds.md). How do heartbeats get past thousands of handshakes?
+- [A busy node is not a dead one, nor a far one](busy-nodes.md). Why did overload feed on itself?
 - [Idle traffic that does not grow with the cluster](idle-traffic.md). Why did 120 idle nodes send 400 MB/s?
 - [What an idle process costs](idle-processes.md). Why did sixty idle nodes use more than two cores?
 - [Connections among 20,000 clients and 300 nodes](connections.md). How do we avoid connecting everybody to everybody?
