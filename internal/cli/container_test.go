@@ -39,7 +39,7 @@ func TestACopyInAUserNamespaceTakesItsIDsOnlyOnRequest(t *testing.T) {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER, UidMappings: uids, GidMappings: gids}
 		return cmd
 	}
-	for _, maps := range [][2]idMap{{shifted, shifted}, {whole, shifted}, {shifted, whole}, {onlyRoot, onlyRoot}} {
+	for _, maps := range [][2]idMap{{shifted, shifted}, {whole, shifted}, {shifted, whole}, {onlyRoot, onlyRoot}, {whole, nil}} {
 		for _, args := range [][]string{{"import", source, "/refused"}, {"export", "/", back}} {
 			if out, err := within(maps[0], maps[1], args...).CombinedOutput(); err == nil || !strings.Contains(string(out), "--inner-ids") {
 				t.Fatalf("%s with the maps %v gives %v: %s", args[0], maps, err, out)

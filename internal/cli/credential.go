@@ -72,7 +72,7 @@ func (i *issuer) demandCacheRole(cmd *cobra.Command) error {
 	if err := i.checkSameCluster(cmd); err != nil {
 		return err
 	}
-	return i.administer(cmd, "Mounts take bytes only from site caches with this role.", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
+	return i.administer(cmd, "Mounts take bytes only from site caches with this role, once they run 0.7.0 or later.", func(ctx context.Context, cluster *admin.Cluster, _ func(string)) error {
 		return cluster.ChangePolicy(ctx, config.PolicyChange{DemandCacheRole: true})
 	})
 }

@@ -16,3 +16,5 @@ Names that share a short offset begin a reply, so that one call takes them all. 
 **What is left.** Inode numbers pass 32 bits in snapshots, after a salvage, and once a shard has had a million changes. `readdir` and `stat` fail for those, as on a large XFS. To fold the numbers in listings would make them differ from `stat`'s for every 32-bit program with large files, which the mount cannot tell from the others. That was not built. `statvfs` fails too, with its error. A caller that the mount cannot see gets long offsets.
 
 **Tests.** `mount.TestA32BitProgramGetsShortOffsetsInAListing`, which failed before, and now also has two names of one short offset. `TestA32BitProgramGetsShortInodeNumbersInAListing` fails, and runs on request.
+
+A tester, a model, found that a listing repeated its names if the mount went back to 0.6.0 meanwhile. Short offsets now wait for level 7, from which there is no going back. `TestA32BitProgramGetsNoShortOffsetsBeforeTheUpgradeIsFinalized` shows that.

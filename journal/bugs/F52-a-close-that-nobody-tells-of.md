@@ -34,3 +34,5 @@ The gap also stays for a mount that ends in an outage of over 10 s, and, for a f
 `watch.TestACloseIsToldAfterAWriteInDoubt`, `TestACloseIsToldThoughItsClientEndsInAnOutage` and `TestACloseIsToldThoughItsClientDiesAtOnce` are for the second fix. The last two were marked, and had a fault that lasted until after `Close` had returned, which a `Close` that waits cannot meet. Their faults now end by themselves, and their watcher starts before the write.
 `watch.TestACloseIsToldThoughItsMountDiesAtOnce` is marked as expected to fail.
 `TestACloseIsToldToAWatcherThatCameAfterTheLastWrite` was, until the end of a Go client waited. `TestAnEvictedClientsCloseOfAWatchedFileReturns` is for a fault of the second fix, which a tester, a model, found: the waiting `Close` repeated its word for as long as its client was refused.
+
+A tester, a model, found that the end of a revoked client then waited its whole 10 s. A client that is refused no longer waits, which `TestAnEvictedClientsCloseOfAWatchedFileReturns` checks.

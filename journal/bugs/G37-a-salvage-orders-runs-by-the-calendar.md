@@ -31,3 +31,5 @@ That costs one more listing for each reading of the watermarks. A store whose cl
 `fsck.TestASalvageWithNoWatermarksDoesNotBelieveACheckpointsWrongTime`, which was marked, `TestASalvageDoesNotBelieveTheWrongTimesOfItsLastWatermarks` and `TestASalvageDoesNotTakeAnUnlistedRunForTheLastByItsWrongCalendar` fail without the store's times. `TestAStoresWrongClockCostsASalvageNoWatermark` is for the allowance.
 
 **Still open.** There is no second witness if the store's clock was as wrong, or if the object has been copied since. `TestASalvageOfACopiedBucketDoesNotBelieveACheckpointsWrongTime` is marked.
+
+A tester, a model, found a cost of checking seals against the store's clock. If that is minutes behind and the watermarks are lost, a salvage gives no time, where it gave the right one before. That errs on the safe side, and is not mended. Correcting seals by the store's `Date` header, as the watermarks' time is, would be the thing to try.

@@ -13,3 +13,5 @@
 **Cost.** A script in such a container needs the flag, or must run on the host. The Go client still takes ids as its namespace numbers them.
 
 **Test.** `cli.TestACopyInAUserNamespaceTakesItsIDsOnlyOnRequest`. It replaces the marked test, which asked for mapped ids.
+
+A tester, a model, then passed the refusal with a plain `unshare -U`. An empty map had been taken for a kernel without namespaces. The test now has such a case.

@@ -82,5 +82,8 @@ var JudgedWriters = Gate{7, "awaiting all of a file's writers"}
 // would ignore that, and purge files that those have open.
 var TakeoverTimes = Gate{7, "handing shards over without their dead clients"}
 
+// ShortOffsets lets a mount give 32-bit programs short offsets in listings. A successor of 0.6.0 would list their names again.
+var ShortOffsets = Gate{7, "short offsets for 32-bit programs"}
+
 // CacheRole lets the configuration say that only a site cache's credential may serve mounts. A node of 0.6.0 would drop that.
 var CacheRole = Gate{7, "shutting other roles out as site caches"}

@@ -78,10 +78,12 @@ func (c *Client) finishTelling() {
 	c.FlushCloses(ctx)
 	awaitAll(ctx, &c.making.givingUp)
 	// A watcher may have come since the last write. A successor would tell that one, and programs wait for its start.
-	if c.trace == nil || c.drafts.awaited(c.closings.untold()...) {
+	if untold := c.closings.untold(); len(untold) > 0 && (c.trace == nil || c.drafts.awaited(untold...)) {
 		ctx, cancel := context.WithTimeout(c.life, lastWatchedWithin)
 		defer cancel()
-		c.FlushCloses(ctx)
+		if c.Refusal(ctx) == nil {
+			c.FlushCloses(ctx)
+		}
 	}
 }
 

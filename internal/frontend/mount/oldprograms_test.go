@@ -12,6 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shoal-fs/shoal/internal/base/creds"
+	"github.com/shoal-fs/shoal/internal/base/level"
+	"github.com/shoal-fs/shoal/internal/lab/devcluster"
 	"github.com/shoal-fs/shoal/internal/proto/fsop"
 	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 )
@@ -119,4 +122,18 @@ func TestTheFilesOfAFolderDifferInTheLowBitsOfTheirNumbers(t *testing.T) {
 		seen[uint16(b.stat(fmt.Sprint(i)).Ino)] = true
 	}
 	wantEqual(t, "the count of different numbers", len(seen), 40)
+}
+
+// A mount may still go back to 0.6.0, which would take a short offset for one near the folder's start.
+func TestA32BitProgramGetsNoShortOffsetsBeforeTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	c, _ := startOwnCluster(t.Context(), t, devcluster.Options{Shards: 1, Level: level.Previous})
+	a := folder{root: "."}.mountedByProgram(t, c, program, c.CredentialFile(creds.Client))
+	a.write("one", "")
+	must(t, a.run32(`
+		static char list[4096];
+		int length = call(getdents64, call(open, (int)".", 0, 0), (int)list, sizeof list);
+		for (int at = 0; at < length; at += *(short *)(list + at + 16))
+			if (*(long long *)(list + at + 8) > 0x7fffffff) return 1;
+		return 0;`))
 }

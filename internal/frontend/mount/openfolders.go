@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shoal-fs/shoal/internal/base/clock"
+	"github.com/shoal-fs/shoal/internal/base/level"
 	"github.com/shoal-fs/shoal/internal/frontend/fsclient"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/fusedev"
 	"github.com/shoal-fs/shoal/internal/frontend/mount/ledger"
@@ -55,7 +56,7 @@ func (ops *nameOps) opendir(r *request, dir *node) error {
 		return err
 	}
 	out := fuse.OpenOut{OpenFlags: unchangingFolder}
-	if r.Thread().IsNarrow() { // The listing that the kernel keeps has others' offsets.
+	if level.ShortOffsets.Open(ops.client.Level()) && r.Thread().IsNarrow() { // The listing that the kernel keeps has others' offsets.
 		out = fuse.OpenOut{Fh: shortHandle, OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	}
 	if ops.immutables.final(new(dir.lastAttr()), fsop.FixedAttrs) { // so its owners and its ".." stay too

@@ -327,6 +327,10 @@ func TestAnEvictedClientsCloseOfAWatchedFileReturns(t *testing.T) {
 		if _ = frame.Close(); time.Since(began) > 10*time.Second {
 			t.Errorf("the close took %v", time.Since(began))
 		}
+		began = time.Now()
+		if inner.Close(); time.Since(began) > 5*time.Second {
+			t.Errorf("the client's end took %v", time.Since(began))
+		}
 	})
 }
 

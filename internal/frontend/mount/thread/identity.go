@@ -19,11 +19,14 @@ var ownUIDMap, ownGIDMap = readOnce("/proc/self/uid_map"), readOnce("/proc/self/
 // These are what stat shows for an id that has no place in those.
 var overflowUID, overflowGID = readOnce("/proc/sys/kernel/overflowuid"), readOnce("/proc/sys/kernel/overflowgid")
 
-// readOnce gives nothing for a file that cannot be read.
+// readOnce gives nil only for a file that cannot be read. An empty map is that of a namespace which maps nobody.
 func readOnce(path string) func() []byte {
 	return sync.OnceValue(func() []byte {
-		text, _ := os.ReadFile(path)
-		return bytes.TrimSpace(text)
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil
+		}
+		return append([]byte{}, bytes.TrimSpace(text)...)
 	})
 }
 
