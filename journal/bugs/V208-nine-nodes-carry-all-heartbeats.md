@@ -20,3 +20,6 @@ An answer that has waited carries one more frame header. Clients of 0.6.0 keep t
 
 **Tests.** Those in `lease/parcel_test.go` and `route/contacts_test.go`, `TestAClientLearnsWhichAnswersHaveWaitedTheirTurn`, `TestAClientThatStartsInACrowdIsNotTakenForAFarOne`, `TestABusyNodeIsNotTakenForDeadWithinALeaseTerm`,
 `TestABusyNodeIsCutOffOnlyAfterALongerSilence` and `TestNodesSizesGoWithTheNextEpochAndMakeNone`. Each failed with its rule left out. No test covers the tables, pings and direct heartbeats that a client leaves out for a node's marks.
+
+**A cost that was won back.** On separate machines, light tasks of Go clients then took 263 ms to start, against 181 in 0.6.0, with twice the look-ups and three times the listings. Nodes got no direct heartbeats at all, where they had had 389 a second.
+Those had been the ones that resume a link's leases after idleness, and by way of a parcel each shard met a miss first. Such a heartbeat now needs no turn. `TestAHolderInACrowdResumesItsLeasesAtOnce` fails without that.

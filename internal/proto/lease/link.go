@@ -179,13 +179,25 @@ func (l *link) confirm(grantor grantorID, done confirmation) {
 	}
 }
 
+// way is how a heartbeat should go.
+type way uint8
+
+const (
+	directly way = iota
+	byRelay
+	// resuming is directly, and needs no turn in a crowd. It comes once after each idleness, and saves a miss on each shard.
+	resuming
+)
+
 func (l *link) renew() {
 	h := l.holder
-	for gap, relayed := l.nextGap(true); ; gap, relayed = l.nextGap(false) {
+	for gap, how := l.nextGap(true); ; gap, how = l.nextGap(false) {
 		select {
 		case <-time.After(gap):
 		case <-l.arrived:
-			relayed = h.hasManyLinks()
+			if how = directly; h.hasManyLinks() {
+				how = byRelay
+			}
 			_ = clock.Sleep(h.life, minRetry) // lets a batch gather, and slows a shard that two nodes pass back and forth
 		case <-h.life.Done():
 		}
@@ -193,7 +205,7 @@ func (l *link) renew() {
 		if req == nil {
 			return
 		}
-		reply, sent, err := l.send(req, relayed)
+		reply, sent, err := l.send(req, how)
 		if err == nil && (len(reply.For) != len(tenures) || len(reply.Terms) != 0 && len(reply.Terms) != len(tenures)) {
 			err = wire.Errorf(wire.Invalid, "the reply to a heartbeat has the wrong length")
 		}
@@ -218,18 +230,18 @@ var errNotRelayed = wire.Errorf(wire.Unreachable, "no contact has passed the hea
 
 // mayAsk reports whether a holder with many nodes may send this one a heartbeat directly. That is not worth a handshake outside
 // the circle, nor a wait behind a crowd, which a relay's batch goes round.
-func (l *link) mayAsk() bool {
+func (l *link) mayAsk(how way) bool {
 	h := l.holder
-	return h.direct.Tokens() >= 1 && h.hasTurn() && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) &&
+	return h.direct.Tokens() >= 1 && (how == resuming || h.hasTurn()) && (h.Client.Connected(l.addr) || h.Routes.InCircle(l.addr)) &&
 		!h.Client.Crowded(l.addr) && !h.Client.Queues(l.addr)
 }
 
 // send returns the reply to a heartbeat, and a moment before the node got it.
-func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant, error) {
+func (l *link) send(req *renewRequest, how way) (*renewReply, clock.Instant, error) {
 	h := l.holder
 	many := h.hasManyLinks()
-	takeTurn := func() bool { return !many || l.mayAsk() && h.direct.Allow() }
-	if relayed || !takeTurn() {
+	takeTurn := func() bool { return !many || l.mayAsk(how) && h.direct.Allow() }
+	if how == byRelay || !takeTurn() {
 		p, index := h.post(l.addr, req)
 		select {
 		case <-p.done:
@@ -252,7 +264,7 @@ func (l *link) send(req *renewRequest, relayed bool) (*renewReply, clock.Instant
 // nextGap returns the time to the next heartbeat: a third of the shortest lease that runs, or until the next heartbeat batch
 // if the holder has many nodes and the leases can wait. On waking from idleness, leases that have run out are resumed
 // at once.
-func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
+func (l *link) nextGap(waking bool) (time.Duration, way) {
 	h := l.holder
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -261,13 +273,13 @@ func (l *link) nextGap(waking bool) (gap time.Duration, relayed bool) {
 		if left := clock.Instant(t.until.Load()).Sub(now); left > 0 {
 			shortest = min(shortest, left)
 		} else if waking {
-			return time.Nanosecond, false // not zero, for the reason in clock.Sleep
+			return time.Nanosecond, resuming // not zero, for the reason in clock.Sleep
 		}
 	}
-	if len(h.links) >= relayFrom && (shortest >= leastRelayedLease || !l.mayAsk()) {
-		return h.nextBeat(now).Sub(now), true
+	if len(h.links) >= relayFrom && (shortest >= leastRelayedLease || !l.mayAsk(directly)) {
+		return h.nextBeat(now).Sub(now), byRelay
 	}
-	return max(shortest/3, h.leastGap()), false
+	return max(shortest/3, h.leastGap()), directly
 }
 
 // heartbeat returns the next request, or nil if the link has gone idle.

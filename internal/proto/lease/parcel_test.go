@@ -135,3 +135,32 @@ func TestAHolderStopsPollingAnOwnerAtWhichCallsQueue(t *testing.T) {
 		time.Sleep(10 * round) // for the turnstile to come to rest
 	})
 }
+
+func TestAHolderInACrowdResumesItsLeasesAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r := w.widely(relayFrom + 1)
+		contacts, _ := w.slowRelays(new(atomic.Int64))
+		r.join(4000, contacts)
+		o, tables := w.node("n9"), [2]*Table{}
+		fetch := func(shard ident.Shard) Lease {
+			key := fsop.AttrKey(ident.NewIno(20+shard, 1))
+			return r.Accept(r.Ask(), 20+shard, o.Addr, tables[shard].Grant(r.ID, key)).Lease(key)
+		}
+		for i := range tables {
+			table, err := o.Open(20+ident.Shard(i), func() clock.Instant { return clock.Virtual{}.Now().Add(clock.LeaseTerm) }, nil)
+			if tables[i] = table; err != nil {
+				w.Fatal(err)
+			}
+		}
+		held := fetch(0)
+		r.keepUsing(2*idleAfter, "")
+		if _, runs := held.tenure.Use(held.Key, r.Mark()); runs {
+			w.Fatal("an idle link has kept its lease")
+		}
+		fetch(1)
+		time.Sleep(prompt)
+		if _, runs := held.tenure.Use(held.Key, r.Mark()); !runs {
+			w.Error("a grant has not resumed the lease on the node's other shard")
+		}
+	})
+}
