@@ -154,6 +154,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [Kept names](kept-names.md). How can it keep absent names and folders' names for ever, and still never be stale?
 - [Polling, and the mount's priority](polling.md). Why does the mount keep its niceness, and neither poll nor ask for a short slice?
 - [Cheaper requests, and lanes](lanes.md). Why does a `stat` still take two round trips, and why do no workers follow their callers?
+- [What an open costs](cost-of-an-open.md). What are the 10,000 requests of a task's start for, and why can none go?
 - [Node ids, and folders that move](node-ids.md). How do handles stay valid across restarts and other workers' renames?
 - [Moving folders without making a loop](folder-moves.md). How are two crossed renames kept apart without a global lock?
 - [Creates through FUSE](creates-through-fuse.md). Why did a mount create files at a tenth of the Go client's rate?

@@ -72,7 +72,7 @@ The mount without backing files had `--writable-mappings`.
 | the same, with a private mapping of 1 MiB and 16 faults | 982 to 1,156 | 380 to 629 |
 | a create and close | 2,261 to 2,567 | 2,801 to 3,516 |
 
-A later open makes two more requests, for the backing file's open and release. A first one makes two more again, and changes threads. Mappings gain, since an `mmap` no longer drops the file's pages.
+A later open makes two more requests, for the backing file's open and release. A first one makes two more again, or [one from Linux 6.12 on](cost-of-an-open.md), and changes threads. Mappings gain, since an `mmap` no longer drops the file's pages.
 `sendfile` loses, since the kernel now drops its pages at each open of the file. That was not timed, nor was render night. A file that cannot change needs none of this, and could get a plain cached open:
 the choice is made for each inode, and must only stay the same while the inode is open.
 

@@ -1,6 +1,6 @@
 # Polling, and the mount's priority
 
-**The mount keeps its niceness. Polling and the short slice were removed,** since [neither wins on a busy worker](#each-part-by-itself). Commit 215c3785 brought all three, and b313bf27 still has them, in `fusedev/polling.go` and `thread/priority.go`. The sections up to that trial describe them as they were.
+**The mount keeps its niceness. Polling and the short slice were removed,** since [neither wins on a busy worker](#each-part-by-itself). Commit 215c3785 brought all three, and b313bf27 still has them, in `fusedev/polling.go` and `thread/priority.go`. The sections up to that trial describe them as they were. [Polling for a lone caller only](cost-of-an-open.md#polling-for-a-lone-caller) lost too.
 
 ## The problem
 A `stat` takes two requests and an open with its read and close takes eight, and [none of them can go](lanes.md#where-a-requests-time-goes). So each has to become cheaper.
