@@ -44,19 +44,39 @@ The figures are the highest resident size of any node in each phase, in MiB, fro
 | Load | Limit | before | crash | growth | shrink |
 | --- | --- | --- | --- | --- | --- |
 | 100,000 dead clients, on 1,024 shards | 576 | 410 | 441 | 319 | 338 |
-| `du`, `fsck` and eight clones at once, on one shard of 10 million empty files | 528 | 516 | 455 | 464 | 476 |
+| 64 watchers of 2,000 folders and 8,000 files, on 1,024 shards, after which one was refused | 576 | 465 | 463 | 329 | 306 |
+| `du`, `fsck` and eight clones at once, on one shard of 10 million empty files | 528 | 477 | 453 | 465 | 478 |
 
-The dead clients ran before these changes, which do not touch them. The second row's nodes had the heap of that limit by `GOMEMLIMIT`, and the bucket took 50 to 200 ms. Its clones began again at each move of the shard, and none ended.
-Another job's longest call there took 12.4 s, after the crash. In two other such crashes it took 4.8 and 3.3 s. That was not traced, and the cores were full.
+The dead clients ran before these changes, which do not touch them. With 30,000 files for each watcher, which such a node now refuses, the peak was 542.
+
+**The crash ended most watchers.** By the nodes' goroutines about 14 of the 64 were left, where two nodes have room for about 42. Probably all begin again at once, and each ends at its first refusal. That is not mended, so the row's later figures are of fewer watchers.
+
+The last row's nodes had the heap of that limit by `GOMEMLIMIT`, and the bucket took 50 to 200 ms. Each move of the shard began the `fsck` and the clones again. `fsck` ended 7 minutes after the last, and `du` and the clones had not ended by then.
+Another job's longest call after the crash took 8.8 s, and in three earlier crashes 3.3, 4.8 and **12.4 s**. That was not traced, and the cores were full.
+
+### The ballast
+
+An earlier run of the last row reached 555 MiB, with a live heap of 320. Some nodes had about 64 MiB more than others from their start.
+The runtime clears a new object if any of its pages has been used, and in 13 of 36 starts that made all of [the ballast](write-path.md) resident. A node now gives those pages back, and it happened in none of 36.
+
+### The tester's cases, and what passes cost
+
+| On nodes of 528 MiB | before, by the tester | now |
+| --- | --- | --- |
+| Eight clones of 256,000 files | 687, 948 | 447 |
+| Eight clones of 75,000 folders | 694 halfway, and rising | 453, and all ended in 5 minutes |
+
+`fsck` of 500,000 small files and their clones took 10 s in passes, and 4 s with the old code, in one run each. Both gave the same counts, and both kept within the limit at that size.
 
 ## What still has no share
 
-These were found by reading every map and buffered channel among a node's fields. The others each have a bound or an expiry.
+These were found by listing the maps and buffered channels among a node's fields, and reading those that a client, a job or a disk seemed able to grow. Slices were not searched.
 
 - A report lists its shard's folders, and the names that link it to other shards. It is refused past twice the audit's share.
 - The tables of one file are never split, and take about 60 MB for a million chunks.
 - Each shard remembers up to 2,048 renames, or about 200 KB. A node of the least memory with hundreds of busy shards has no room for that.
 - The cache disk keeps about 20 bytes for each 64 KiB in which a record has been read. That is little for frames, and 300 MB for a terabyte of small files.
+- What an owner notes of open files, locks and write leases expires, but has no bound within that time.
 - To find a project's path, a node lists each folder above it whole.
 - A job's page is counted as 384 KiB. One of symbolic links with the longest targets takes ten times that.
 

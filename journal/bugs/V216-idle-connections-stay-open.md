@@ -16,7 +16,18 @@ An idle connection to the bucket closes after 10 s, and each lane of streams clo
 
 ## Cost
 
-A burst of GETs after a quiet spell makes its handshakes again. That was not measured. The soak was not run again with this fix.
+A burst of GETs after a quiet spell makes its handshakes again. That was not measured.
+
+## The soak
+
+With this fix, on b1b30244, the hour's soak passed with its rule unchanged and the seed 913512435. It ran on three cores of a busy machine, with its files on a disk.
+It made 244 faults and 160 resizes. All 33 million calls of render night and 594,346 recorded ones were right, and the longest stall was 4.4 s.
+
+| Median in each sixth | 1 | 2 | 3 | 4 | 5 | 6 | late | limit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Descriptors of `n0` | 195 | 208 | 202 | 211 | 220 | 232 | 228 | 257 |
+| Descriptors of `n3` | 203 | 209 | 205 | 209 | 209 | 228 | 216 | 258 |
+| Goroutines of `n3` | 1,037 | 1,140 | 1,127 | 1,042 | 1,049 | 1,135 | 1,087 | 1,383 |
 
 ## Tests
 

@@ -8,7 +8,7 @@ Eight clones of 256,000 files each took a node of 528 MiB to 687 and 948. Eight 
 
 ## Cause
 
-A job's listings, a clone's ledger and an audit's tables had no share of the limit, and grew with the tree. So did the count of what snapshots hold. The 2 million files that a node may watch took 200 MB on a node of any size.
+A job's listings, a clone's ledger and an audit's tables had no share of the limit, and grew with the tree. So did the count of what snapshots hold. The 2 million files that a node may watch took 200 MB on a node of any size, and in a third of starts its ballast took 64 MiB.
 
 ## Fix
 
@@ -22,5 +22,5 @@ Each now has a share. An audit takes a large shard in spans of inodes, a job lis
 
 ## Tests
 
-`namespace.TestAnAuditKeepsNoMoreThanItsMemoryOfALargeShard`, and those in `trees/memory_test.go` and `fsck/memory_test.go`. `watch.TestANodeRefusesTheWatchedFilesForWhichItHasNoMemory`.
+`namespace.TestAnAuditKeepsNoMoreThanItsMemoryOfALargeShard`, and those in `trees/memory_test.go` and `fsck/memory_test.go`. `watch.TestANodeRefusesTheWatchedFilesForWhichItHasNoMemory` and `cli.TestTheBallastTakesNoMemoryInAHeapThatHasBeenUsed`.
 Every audit in the tests of `namespace`, the model of snapshots among them, now runs both whole and in tiny spans, and must give the same report.
