@@ -30,7 +30,9 @@ So a node now runs only one more than have ended in about the last second.
 
 **Cost.** A cold read can take 2 s longer while a journal is over 65% full and its node is congested. That includes a flush's own read of a chunk that was partly overwritten.
 
-**What is left.** Other programs' traffic cannot be made to give way. The small case fills the links with downloads under CUBIC, which starve the nodes' connections under BBR. It still misses its 45 s there.
+**What is left.** Other programs' traffic cannot be made to give way. The small case fills the links with downloads under CUBIC, which starve the nodes' connections under BBR. The fix shows no gain there, and nodes are often kept out of service as slow.
+Run in turn on a busy machine, nine tenths were flushed after 49, 21 and over 48 s with the fix, and after 50, 37 and over 48 s with it switched off. Earlier, the build before it took 29 and 31 s, the first version over 45 s twice, and this one 52 s.
+Eight more runs, two at a time on starved cores, ended in time only once, without the fix. So a loss there is not ruled out.
 Packs also fetch side by side, so on a thin link none frees any room until nearly all have their records. Serving the oldest pack first was not tried.
 
 **Tests.** `shard.TestFullJournalsAreFlushedAfterAShrinkThoughTheLinksAreFull`, and those in `journal/flushturns_test.go` and `tier/rightofway_test.go`.

@@ -18,6 +18,6 @@ Two or three runs shared three cores each time.
 
 **What is left.** In the run of 11.3 s, half of the writers queued at one owner, whose connections to its replicas each carried under 1 MB/s for several seconds after the crash. Nothing was tried for that.
 
-**Cost.** A replica that is over 7 s behind is held to only by the first 2 s of each change, so it may stay behind. We did not measure what a later crash then costs among three nodes.
+**Cost.** A replica that is over 7 s behind is held to only by the first 2 s of each change, so it may stay behind. Three nodes on equal, full links still kept to 10 s through a crash, in three runs. Three with one slower link were not tried.
 
 **Test.** `journal.TestAnOldChangeWaitsOnlyForAThirdReplicaThatShouldKeepUp` has a replica that is far behind.
