@@ -44,7 +44,8 @@ func (f *Inflow) HasRoom(limit int64, now clock.Instant) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.fade(now)
-	return f.coming <= min(limit, leastInflow+int64(f.arrived))
+	arrived := int64(f.arrived) // On a thin link, to add all of leastInflow would make most of the queue.
+	return f.coming <= min(limit, max(leastInflow, arrived+min(arrived, leastInflow)))
 }
 
 // fade needs mu.
