@@ -19,6 +19,6 @@
 To go by a length beyond the file's end would have spared every program that loops, but one that asks for "all" once is just the kind that was cut off.
 
 **Cost.** A program other than those three copies over 8 MiB with a commit for each 64 KiB. Python copied 48 MiB at 42 MiB/s (25 to 44), against 132 (94 to 149). `cp` made 278 (207 to 367), against 214 (109 to 295).
-Those are medians and ranges of five alternating runs, with three nodes on four cores of a busy machine. On a distant link the loss is far larger, since each commit is a round trip.
+Those are medians and ranges of five alternating runs, with three nodes on four cores of a busy machine. On a distant link the loss is far larger, since each commit is a round trip. [No safe way to win it back](../winning-back.md#copies) was found.
 
 **Tests.** `mount.TestWhatProgramsInferHoldsOnAMount`, `TestALongCopyOutlivesCrashesAtAnyMoment`, `TestALongCopyHoldsUpNeitherAStatNorARename` and `TestASuccessorCopiesNoPieceAgain`.

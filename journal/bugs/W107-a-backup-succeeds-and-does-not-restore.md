@@ -12,6 +12,6 @@
 
 **What remains.** Flipped bits in an old pack of the target are found only by `--verify`, since nothing short of reading all the files' bytes can show them.
 
-**Cost.** A repeat takes as long as the metadata of a first backup again. By the figures of the quick repeat's entry, that is about 120 s for 20 million files in place of 12, and by arithmetic 7 hours for the target's tree. It also fetches each run from the target. We did not time it anew.
+**Cost.** A repeat decodes as much as a first backup again. It also fetches each run from the target. For 4 million files that took 22 s in place of 10, and [now takes 13](../winning-back.md#a-repeated-backup).
 
 **Tests.** `restore.TestARepeatMendsARunThatOnlyTheTargetHasSpoiled`, which fails without its rule. The quick repeat's traps stay as tests of the whole extraction. The faulty row was not staged.
