@@ -35,7 +35,7 @@ That gain is within the spread of the table above, since the disk sets the rate.
 
 ## What gained nothing
 
-A new journal's files are filled before their use, so the disk writes 5.5 bytes for each of a frame's. These trials took three turns. A run is left out if the host took over 1.5 cores.
+A new journal's files are filled before their use, so the disk writes 5.5 bytes for each of a frame's. These trials took three turns, and the first three also had a guess about long reads left out. A run is left out if the host took over 1.5 cores.
 
 | Trial | `republished-tiles` | `fresh-frames` |
 | --- | --- | --- |
