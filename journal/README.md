@@ -15,6 +15,8 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [What we take from prior work](prior-work.md). Which ideas come from where, and where do we differ?
 - [What testers found in the fixes of 0.4.0's bugs](testing-the-fixes.md). How often does a fix break something else, and how?
 - [What the fixes of 0.4.0's bugs cost together](cost-of-the-fixes.md). How much slower are a lone write and render night, and why?
+- [What the fixes of 0.6.0's bugs cost, and what was won back](winning-back.md). Why is a repeated backup quick again, and a long copy not?
+- [The four loads beside MooseFS](four-loads.md). Where does their time go, and why is the aim of 1.2 times so far off?
 - [A wrong calendar](calendars.md). What does a jump do to each schedule, expiry and age?
 - [Which bugs stay open](open-bugs.md). Which are Shoal's own, and why no BPF program, no third witness and no fewer options?
 - [Slowness that is listed without a test](known-slowness.md). What was slow in 0.5.0, and how can it be seen?
@@ -101,6 +103,7 @@ To find work, start at [the leads](#leads-that-nobody-has-followed).
 - [The read path](read-path.md). Why was a first read slower than on MooseFS?
 - [How much a tile fetches](tile-reads.md). Why did nodes send nearly twice what programs read?
 - [Following a reader from frame to frame](sequences.md). How does read-ahead go past the end of a file?
+- [The client's guesses, each timed alone](guesses-timed-alone.md). Which of them gain nothing by themselves?
 - [Fetching a tree ahead](fetching-ahead.md). Why did a first import take 86 s from an office?
 - [The site cache](site-cache.md). How does an office pull each frame once, with no new promise to keep?
 - [Reading over a full link](full-links.md). Why did read-ahead make single reads take 10 s?
