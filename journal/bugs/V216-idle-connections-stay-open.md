@@ -29,6 +29,12 @@ It made 244 faults and 160 resizes. All 33 million calls of render night and 594
 | Descriptors of `n3` | 203 | 209 | 205 | 209 | 209 | 228 | 216 | 258 |
 | Goroutines of `n3` | 1,037 | 1,140 | 1,127 | 1,042 | 1,049 | 1,135 | 1,087 | 1,383 |
 
+**A second soak failed,** with the new seed 416975491, on 0f3aa446. It lasted only 33 minutes, on three cores, while the whole test suite shared the machine for much of that time.
+Every call was right, the longest stall was 4.9 s, and 19 of its 20 figures passed. The medians of `n0`'s goroutines were 932, 942, 897, 1,149, 1,268 and 1,174, so the late one was 1,200 against a limit of 1,122.
+
+The cause is not proved. Its descriptors stayed flat, so it is not this bug. Its profiles show no leak: it had 999 goroutines with 121 shards early, and 841 with 102 at the end.
+Goroutines follow a node's shards and its load, and nodes were kept out of service 47 times, which moves both. The soak does not keep each sample's shards, and an estimate from the logs explains only part of the rise. We did not change the rule or repeat the run.
+
 ## Tests
 
 `s3bucket.TestTheConnectionsOfABurstCloseThoughRequestsGoOn` and `wire.TestAStreamsConnectionsCloseOnceTheyAreIdle`.
