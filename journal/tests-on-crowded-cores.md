@@ -15,12 +15,16 @@ For each failure that came again, a build that printed its replies and revocatio
 | `csidriver.TestNewPodsStartAfterAnEvictionAndARefusedMountIsDropped` | [A refusal's code depended on which mounts were left](bugs/E210-refused-pods-keep-an-evicted-mount.md). | the driver |
 | `volume.TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull` | [One missing file changed the size of all](bugs/V206-a-small-journal-disk-that-fills.md). | the volume |
 | `fsclient.TestStreamsOnAFullLinkNeitherQueueForLongNorCrossItTwice` | A thin link's queue was too long: see below. | the client |
+| `trees.TestWhatWasMadeImmutableKeepsItsPathThroughASalvage` | The poll of the watermarks had moved onto the grid: see below. | a change for speed |
 | Any test of Samba, twice | `smbd` listens before its notify daemon has registered, and refuses its shares until then. The tests now wait for that. | the tests |
 
 The test of a full link needs no load. It wants no read to take over 2.5 s on a link of 8 MiB/s, and failed 4 of 189 shuffled runs, before and after this release's work on speed.
 Read-ahead might have 4 MiB on its way beyond what the link delivers in 250 ms, which made two thirds of that link's queue. The order of goroutines decides how much of it lies on one connection.
 The 4 MiB now grow with what has arrived, and stay the least. The median run's longest read fell from 1.7 to 1.3 s, and the worst from 2.7 to 2.1 s in 146 runs. So the tail is shorter, but not proved to end below the limit.
 Nothing changes for a client that is idle or gets 16 MiB/s or more. A slower one has up to a third less on its way, and that was not timed on a real link. `cache.TestAFullLinksQueueIsShortOnAThinLinkToo` fails without the change.
+
+The test of a salvage failed 14 of 120 shuffled runs after the chores moved onto [a grid](idle-processes.md), and none of 200 before. It wipes a very young cluster, and the salvage rightly refused because some shards had no watermark yet.
+With that one poll off the grid again, it passed 90 of 90. That costs an idle node two wake-ups a second, which the figures of idle processes do not include. The test still relies on the time of the first watermarks.
 
 ## What needs far worse starvation than CI's
 These tests were not eased.

@@ -39,7 +39,7 @@ func (n *Node) keepWatermarks(o Options) {
 	})
 	running.Go(func() {
 		writer, complain := watermark.NewWriter(o.Bucket), rate.Sometimes{Interval: time.Minute}
-		for due := time.Now(); o.Clock.Grid().Sleep(ctx, watermarkPoll) == nil; {
+		for due := time.Now(); clock.Sleep(ctx, watermarkPoll) == nil; {
 			c, view, planning := n.member.View()
 			if !planning {
 				writer.Pause()
