@@ -71,3 +71,7 @@ These are shares of six nodes' samples in `perf`, on five cores. Nothing was cha
 | Receiving | 5% | 10% |
 
 A tile is summed twice: its blocks are checked, and the part that is sent gets a sum of its own. Dropping either would leave a moment in which a flipped bit goes unseen.
+
+## Two timers left the grid again
+
+The poll of the watermarks and each shard's look at its tiering [failed tests by chance](tests-on-crowded-cores.md) on the grid. They were taken off it after the figures here were measured, so a node now wakes more often than those show.

@@ -16,6 +16,7 @@ For each failure that came again, a build that printed its replies and revocatio
 | `volume.TestAVolumeGoesOnWhileAnotherProgramHoldsItsDiskFull` | [One missing file changed the size of all](bugs/V206-a-small-journal-disk-that-fills.md). | the volume |
 | `fsclient.TestStreamsOnAFullLinkNeitherQueueForLongNorCrossItTwice` | A thin link's queue was too long: see below. | the client |
 | `trees.TestWhatWasMadeImmutableKeepsItsPathThroughASalvage` | The poll of the watermarks had moved onto the grid: see below. | a change for speed |
+| `restore.TestADeleteThatArrivesAfterARestoreHarmsNoObject` | So had each shard's look at its tiering. | the same change |
 | Any test of Samba, twice | `smbd` listens before its notify daemon has registered, and refuses its shares until then. The tests now wait for that. | the tests |
 
 The test of a full link needs no load. It wants no read to take over 2.5 s on a link of 8 MiB/s, and failed 4 of 189 shuffled runs, before and after this release's work on speed.
@@ -25,6 +26,9 @@ Nothing changes for a client that is idle or gets 16 MiB/s or more. A slower one
 
 The test of a salvage failed 14 of 120 shuffled runs after the chores moved onto [a grid](idle-processes.md), and none of 200 before. It wipes a very young cluster, and the salvage rightly refused because some shards had no watermark yet.
 With that one poll off the grid again, it passed 90 of 90. That costs an idle node two wake-ups a second, which the figures of idle processes do not include. The test still relies on the time of the first watermarks.
+
+The test of a late delete failed 26 of 96 runs with the grid, and none of 48 before. In 8 of 30 longer runs the removed file's pack had not gone after 13 minutes, where the others took 6. Why was not traced, so it may be a fault of the collector that the grid only exposed.
+With that timer off the grid again, the test passed 48 of 48. That costs each shard a wake-up a second, which those figures do not include either.
 
 ## What needs far worse starvation than CI's
 These tests were not eased.

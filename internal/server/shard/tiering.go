@@ -137,7 +137,7 @@ func (o *owner) collectEvery() time.Duration { return min(longestCollectEvery, o
 func (o *owner) tierLoop() {
 	now, collectEvery := o.host.Clock.Now(), o.collectEvery()
 	collectAt := now.Add(o.within(collectEvery))
-	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.life.hasStopped(); timer.Reset(o.host.Clock.Grid().Round(tierEvery)) {
+	for timer := time.NewTimer(tierEvery + o.within(tierEvery)); !o.life.hasStopped(); timer.Reset(tierEvery) {
 		select {
 		case <-timer.C:
 		case <-o.tiering.nudge:
