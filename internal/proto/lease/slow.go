@@ -62,6 +62,9 @@ func (n *notice) charge() {
 	g, s := n.table.grantor, n.session
 	now := g.clock.Now()
 	took, typical := now.Sub(n.sent), time.Duration(g.slow.typical.Load())
+	if took >= mostDebt {
+		return // A running node ends every notice within a lease term, so it was the node that stood still.
+	}
 	if step := typical/32 + time.Microsecond; took > typical {
 		g.slow.typical.Add(int64(step))
 	} else {
