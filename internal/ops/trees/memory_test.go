@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/ops/trees"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simcluster"
 )
 
@@ -65,6 +66,28 @@ func TestALiveTreeThatOutgrowsTheMemoryIsRefusedAndItsSnapshotIsCloned(t *testin
 			s.Errorf("the clone of many links gave %v", err)
 		}
 		s.wantRoot("[d shot/]")
+	})
+}
+
+func TestACloneThatFitsTheMemoryFollowsARename(t *testing.T) {
+	knownbug.Open(t, "V227", "beside a rename the clone gave")
+	withShotOn(t, littleMemory, func(s studio) {
+		s.must(s.tree.Mkdir("show", 0o755), s.tree.Mkdir("show/old", 0o755))
+		for i := range 25 {
+			s.must(s.tree.Mkdir(fmt.Sprint("show/old/take", i), 0o755))
+		}
+		s.must(s.job(root).Clone(s.ctx, "/show", "/quiet"))
+		var renamed atomic.Bool
+		defer trees.BeforeCopying(func(path string) {
+			if strings.Contains(path, "/take") && !renamed.Swap(true) {
+				s.must(s.tree.Rename("show/old", "show/new"))
+			}
+		})()
+		if err := s.job(root).Clone(s.ctx, "/show", "/branch"); err != nil {
+			s.Errorf("beside a rename the clone gave %v", err)
+		} else {
+			s.wantTree("branch", s.describe("show"))
+		}
 	})
 }
 

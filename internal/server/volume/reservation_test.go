@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shoal-fs/shoal/internal/base/ident"
+	"github.com/shoal-fs/shoal/internal/testkit/knownbug"
 	"github.com/shoal-fs/shoal/internal/testkit/simdisk"
 )
 
@@ -200,6 +201,37 @@ func TestAVolumeThatHasGivenUpSomeFilesOpensOnAFullDisk(t *testing.T) {
 			check(t, v.Close())
 		})
 	}
+}
+
+// A lower limit cuts or removes files, and a full disk does not give their blocks back.
+func TestAVolumeWhoseLimitIsLoweredAndPutBackGoesOnOnAFullDisk(t *testing.T) {
+	knownbug.Open(t, "V226", "with the limit put back")
+	inMemory(t, 1, func(t *testing.T, simulated *simdisk.Disk) {
+		disk := &crowdedDisk{Disk: simulated, size: 500 << 20, blocks: map[string]int64{}}
+		o := options(disk)
+		for _, o.Limit = range []int64{DefaultLimit, 128 << 20} {
+			v, err := Open(o)
+			check(t, err)
+			disk.fillUp(true)
+			v.Trim(stream1, 0)
+			for range 60 {
+				queued, _ := v.State(stream1)
+				check(t, errors.Join(v.Append(stream1, queued.Last+1, Record{Payload: make([]byte, MaxPayload)}), v.Sync()))
+				v.Trim(stream1, queued.Last+1)
+				synctest.Wait()
+			}
+			check(t, v.Close())
+		}
+		o.Limit = DefaultLimit
+		v, err := Open(o)
+		if err == nil {
+			_, err = lap(v, 0)
+			err = errors.Join(err, v.Close())
+		}
+		if err != nil {
+			t.Errorf("with the limit put back the volume ended with %v", err)
+		}
+	})
 }
 
 // Small records leave the overhangs unused, so the files hold least.
