@@ -303,3 +303,18 @@ These ran one after another, once each, with the default sizes, on an otherwise 
 | 0.5.0 | 21.3 s | 0.92 | | 0.93 | 0.57 s | 0.87 | no, 16.7 a second after a backlog |
 
 Neither release keeps up reliably at the default rate, so these ratios measure backlogs. Our backlog began in the shrink. Whether a drain's feeding of the caches has a part in that was not traced.
+
+## Render night on one machine, as the manual gave it
+
+On one machine, from 6 to 60 nodes and back, the p99 of a task's wait rose 1.1 to 1.7 times while growing, and 1.1 to 1.3 times while shrinking. **The goal of 1.2 is missed in three runs of four.** Every gate held.
+
+| network | steady median, s | steady p99, s | growing (worst 30 s) | shrinking (worst 30 s) | longest call, s | tasks per CPU-second |
+| --- | --- | --- | --- | --- | --- | --- |
+| Flat, while the host took 8% | 2.5 | 5.9 | 1.67 (1.88) | 1.28 (1.44) | 0.28 | 0.30 |
+| Flat | 1.7 | 3.4 | 1.13 (1.19) | 1.07 (1.15) | 0.22 | 0.39 |
+| Flat, once drawn in the README | 2.1 | 4.1 | 1.28 (1.48) | 1.07 (1.09) | 0.21 | 0.33 |
+| Zoned | 3.1 | 9.0 | 1.48 (1.64) | 1.23 (1.40) | 0.24 | 0.27 |
+
+- **Method.** Commit b313bf27 ran three tasks a second on nine mounts, with frames of 10 to 25 MB that were all kept, and 2 GiB of textures. Growing took about 31 s and shrinking about 90 s, and each window stayed open for 30 s more. The bucket was sent 1.02 to 1.05 times the bytes that it held at the end.
+- **Machine.** It was a virtual one of 32 cores (AMD EPYC), of which the night's nodes had 12. Journals and caches were in memory, so a sync cost nothing. The processor time is the whole machine's, in the steady phase.
+- **The ratios are rough.** Each row is one resize on a small tree, with 180 to 400 tasks in a window. That commit's mounts also polled for requests, which today's do not. The journal has [the commands and the pooled figures](#render-night-at-full-size).

@@ -182,3 +182,49 @@ Against 0.5.0's steady p99, the new code's resizes give 1.58 and 1.41. So the gr
 - **What has gained** is the tail of single calls in a resize. Every gate held, where 0.5.0's Go clients waited over 10 s to connect to a joiner.
 - **The steady wait has not.** It is three times its limit in both. Kept names cut a task's start from 2.2 to 1.8 s, which is little beside the frame's writes.
 - **Go clients use 45% more processor time for a light task.** Each release made that load with its own program, so some of this may be the benchmark's. It did not show with 100 clients on one machine, where one run of each took 8.4 s against 0.5.0's 10.0, and their profiles were alike.
+
+## The fifth table: the limits round
+
+**The question.** What does a resize cost whole tasks after the fixes that followed 0.6.0, beside 9fe1c195 on the same machines, and where does the time go? The machines were those of [the run with 4,000 clients](resizing-under-4000-clients.md), after the starved ones had been replaced, and 28 more for Go clients.
+So each night node had a machine of its own, nearly always of 2 cores. 192 mounts ran 6 tasks a second, and 3,808 Go clients 60 light ones. Chrony held the clocks, and `merge` allowed 10 ms. One program made the mounts' load for both releases.
+
+The releases took turns, twice. **In the first pair we repeated the first table's mistake:** a start had only 100 modules and 25 layers, since those defaults follow the machine that sets the tree up. The second pair had 623 and 200. Every gate held in all four runs.
+
+| | 9fe1c195 | 7a585b36 | 9fe1c195 | a6ad5a0b |
+| --- | --- | --- | --- | --- |
+| Resizes | 1 | 1 | 2 | 2 |
+| Steady: tasks, and their mean, median and p99 in s | 603; 7.9, 5.9, 26.0 | 630; 7.9, 5.9, 26.4 | 961; 8.9, 6.9, 26.7 | 1,013; 7.6, 5.6, 24.9 |
+| Of the mean: start, textures, frame | 0.32, 1.35, 6.2 | 0.33, 1.32, 6.2 | 1.32, 1.64, 5.9 | 1.24, 1.16, 5.2 |
+| A bare round trip from a worker, and a sync, ms | 2.99, 0.48 | 2.98, 0.49 | 3.01, 0.49 | 2.35, 0.40 |
+| The limit of a task, and **the mean over it** | 3.9 s; **2.0** | 3.9 s; **2.0** | 3.9 s; **2.3** | 3.1 s; **2.5** |
+| Growing: tasks, **ratio** (worst 30 s) | 502; **1.05** (1.32) | 470; **1.00** (1.13) | 496; **0.84** (0.88) | 662; **0.76** (0.88) |
+| Shrinking: tasks, **ratio** (worst 30 s) | 786; **0.94** (1.01) | 593; **1.06** (1.09) | 950; **1.07** (1.24) | 792; **0.72** (0.82) |
+| Each growing; each shrink | | | 0.88, 0.68; 0.93, 1.08 | 0.82, 0.67; 0.68, 0.76 |
+| Windows with a starved night node out of service | | | 0.76 | 0.70 |
+| A drain took, s | 92 | 56 | 79, and 17 after a fault | 44, 47 |
+| The longest call of a mount, and of a Go client, s | 0.9, 0.4 | 1.3, 0.6 | **8.2, 7.7** | 1.4, 3.8 |
+| CPU-seconds for a task, with the light ones' share: nodes, mounts | 1.84, 1.86 | 1.78, 1.79 | 1.71, 2.16 | 1.68, 1.95 |
+| Light tasks: steady p99 in s; growing; shrinking | 0.88; 1.36; 1.32 | 0.82; 1.34; 1.77 | 1.39; 1.02; 0.68 | 0.81; 4.77; 0.96 |
+| The same in the windows with a node out of service | | | 5.83 | 3.90 |
+| Light tasks for each CPU-second of their clients | 3.72 | 4.94 | 3.85 | 5.21 |
+
+These rows are of a6ad5a0b.
+
+| | took | the limit | over it | half, 90% and the last of the machines | typical and slowest 1% | the machines were | the last were last because |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A steady task | 7.6 s, the mean | 3.1 s: 899 writes and 256 tiles | 2.5 | | 5.6 s, 24.9 s | Day nodes 43% computing, half of it the tunnel, and their disks 35% busy. Workers 20% computing, and otherwise waiting | They wrote a frame in 8 KiB pieces, and 9 of the 11 slowest ran on one starved worker |
+| One write | 5.7 ms, the mean | 2.8 ms | 2.1 | | 4.8 ms, 24 ms | waiting: writes are 73% of the mounts' time, and 94% of a write's time on its node is its commit | Bare round trips had a p99 of 16 ms |
+| One read | 0.56 ms, the mean | | | | 60 µs, 9.1 ms | 19% of the mounts' time | They went to a node |
+| One open | 0.23 ms, the mean | | | | 164 µs, 1.9 ms | 3% of the mounts' time | |
+| Growing | 44 s | 12 s | 3.7 | 43.8, 43.9, 44.0 s | a task 5.2 s, 20.4 s | Night machines 32% computing | Greetings take 17 s, and shards then move in waves |
+| Shrinking | 44 and 47 s | 4 s | 11 | 27, 28, 29 s | 4.9 s, 16.9 s | Day nodes 40% computing | Preparing takes about 20 s, and the leavers' exits 15 |
+
+- **A resize costs a whole task next to nothing here, in either release.** The fourth table's 1.55 and 2.17 for 0.5.0, and the third's, came with starved hosts and three nodes on a machine. The ratios under 1 flatter: 60 nodes shorten the tunnels' queues, and the last run's later stretches on six nodes had a p99 of 17 s.
+- **The steady wait has not gained.** The last run's is shorter only because its network was. The mounts use 4 to 10% less processor time, and Go clients a quarter less.
+- **The first pair found a loss of ours.** Light tasks started 45% slower, since [idle links no longer resumed their leases at once](bugs/V208-nine-nodes-carry-all-heartbeats.md). After that fix the nodes served 9,489 operations a second against 0.6.0's 9,198, where they had served 11,181.
+- **It falls short** in the number of tasks, which is under 1,500 in each window, in the two turns, and in the small tree. The first version was not run.
+
+### What stands in the way of twice the limit
+
+Writes are three quarters of the wait, and a write's commit takes 3.8 ms at the node, where a bare round trip between day nodes and a sync take 3.5. So nearly all that is over the limit is the hop to the owner. Only writes that go straight to the replicas would remove it, and those change recovery for a fifth at best.
+The start is a sixth of the wait, and [no request of an open can go](cost-of-an-open.md) without weakening a promise.

@@ -18,7 +18,7 @@ The budget for that was in bytes alone, which allowed each node 130,000 files of
 - Fetching ahead is charged at least 8 KiB for each file and 64 KiB for each GET, so a node makes do with 8,192 files or 1,024 GETs a second.
 - The nodes of a growth begin to load at different times within 2 s.
 
-With 240 hot files among 24,000, three joining nodes made the cluster fetch 25,800 files' worth ahead. Now it fetches none. **The growth to 60 nodes was not run again with this fix,** so the cause is shown gone, and the stall is not.
+With 240 hot files among 24,000, three joining nodes made the cluster fetch 25,800 files' worth ahead. Now it fetches none. [At size](../resizing-under-4000-clients.md), growths with the lists present then kept calls under 1 s, but readers could still [start the same work](V223-cold-reads-make-every-node-go-through-the-tree.md).
 
 ## Cost
 

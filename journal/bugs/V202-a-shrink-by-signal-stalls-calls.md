@@ -1,6 +1,6 @@
 # V202: SIGTERM to all night nodes held calls for 10 s
 
-Found on 95 virtual machines by a tester, a model. **One cause is fixed, and the run at that size has not been repeated.**
+Found on 95 virtual machines by a tester, a model. One cause is below. [The run at that size](../resizing-under-4000-clients.md) then showed two more, which are [V223](V223-cold-reads-make-every-node-go-through-the-tree.md) and [V208](V208-nine-nodes-carry-all-heartbeats.md).
 
 ## How it showed
 
