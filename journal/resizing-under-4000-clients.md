@@ -21,7 +21,7 @@ There were 94 virtual machines: six day nodes of 8 cores, 54 night nodes of whic
 The load and its checker were the tester's. Each client keeps using 800 files at 8 calls a second, each process changes a file or a name about once a second, and whoever holds a changed file looks again within 10 ms. That makes 50,000 calls a second.
 All processes of a machine share a table of the newest version that any has seen, so the checker needs no common clock, and cannot see what only another machine knows. Lists of hot chunks were in the bucket from each cluster's second growth on.
 
-The tunnel between the machines takes about as much of a busy machine's processors as Shoal does. At any time the hosts withheld 40 to 60% from three to five machines, and not always from the same ones. We replaced 25 in all, and never had a run without one.
+The tunnel between the machines takes about as much of a busy machine's processors as Shoal does. At any time the hosts withheld 40 to 60% from three to five machines, and not always from the same ones. We replaced about 30 in all, and never had a run without one.
 
 **Once its clients are warm, that load asks almost nothing of the nodes,** and every resize of b1b30244 then kept all calls within 1.2 s. So we made 15% of the calls go to a new file. All later runs have that.
 
