@@ -20,6 +20,7 @@ Six clusters of 60 nodes idled at once on a quiet virtual machine of 32 EPYC cor
 
 Every row includes the local cluster's own meter, which wakes each node ten times a second.
 The finished code, 28809f41, then idled beside two releases, with journals on disk. It used **1.23, 1.03 and 0.99 cores**, against 1.32, 1.25 and 1.22 for the first version, and 2.40, 2.14 and 2.05 for 0.6.0.
+Two timers then had to leave the grid again. After that, 0483f8d3 took four turns with the first version on a quiet machine, and used **1.11, 1.15, 1.01 and 1.06 cores** against 1.22, 1.25, 1.24 and 1.16.
 
 **Raw socket calls** do not tell the runtime, so they do not wake its monitor. They [had been deleted](cost-of-a-write.md#trials) because they do not shorten a write, which was the wrong measure for them.
 Twenty Go clients that connected to 60 nodes and made 1,000 calls a second used 6.8 to 7.1 s of processor time with them, and 7.6 to 7.9 without, in six turns each.

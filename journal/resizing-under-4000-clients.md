@@ -35,8 +35,12 @@ Each figure is the longest call of one resize, in seconds.
 | b1b30244 | warm | 0.8, 0.9, 0.8, 0.9 | 0.6 | 1.1, 0.7, 0.8 |
 | A prefetch is charged for each file | 15% misses | **10.9, 12.4, 8.2,** 2.5, **8.3, 14.2** | **8.4,** 0.8, 3.0 | 0.8, 1.8, 0.8 |
 | It also gives way, and a slow node gets less ([V208](bugs/V208-nine-nodes-carry-all-heartbeats.md)) | 15% misses | 2.7, 1.8, 1.1, 1.2, 0.5 | **5.5** | 1.1, 0.8, 0.9 |
+| fe0f9728, which has the rest of that fix, and no waves in a shrink | 15% misses | 3.7, 0.8, 0.6, 0.8, 0.7, 1.2 | 3.2, 2.4, 0.6 | 0.5, 0.6, 0.5 |
 
 The two changes of the fourth row were not run apart. Its 5.5 s was on a machine of load that lost half of its processors. An owner that was paused for 20 s in a growth cost 6.5 s there.
+
+In the last row the first growth began while clients were still starting, and seven night nodes had 4 or 8 cores. A pause of 20 s in a growth cost 3.6 s, and a day node's loss of power 2.2 s.
+No other node was declared down. Two night nodes that lost half of their processors were taken out of service, 12 times in all. That run made 44 million calls and then read every file back. **In all runs, of 209 million calls, none failed or was stale.**
 
 - **Our first guess was starved machines,** and replacing them changed nothing. The second was the loading of hot lists, but a node loaded only 500 tiny files. The stalls were a minute apart, on six nodes too, and that led to [V223](bugs/V223-cold-reads-make-every-node-go-through-the-tree.md).
 - **One slow node made each long stall.** A night node of 2 cores was 35 to 45% busy with its 4,056 clients' connections and tables alone, and the slowest 65%. A prefetch added 20%, and that node's calls then queued at its turnstile.
