@@ -13,3 +13,5 @@ We then ran 72 mixes of disk size, lower limit and amount written, once each, on
 So it was not kept. A fix probably has to keep a lower size from giving blocks away on a full disk, or to keep a size for each file.
 
 **Test.** `volume.TestAVolumeWhoseLimitIsLoweredAndPutBackGoesOnOnAFullDisk` is marked.
+
+**Cost.** None, since no fix is in the code.

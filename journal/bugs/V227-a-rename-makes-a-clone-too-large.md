@@ -10,3 +10,5 @@ With more memory the copy was right, but the command counted 26,913 files and fo
 **What is open.** No fix was tried. The ledger keeps dropped folders, so giving back only their count would break the bound on memory. A fix has to free that part of the ledger too.
 
 **Test.** `trees.TestACloneThatFitsTheMemoryFollowsARename` is marked.
+
+**Cost.** None, since no fix is in the code.
