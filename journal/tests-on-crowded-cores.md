@@ -41,3 +41,9 @@ These tests were not eased.
 | Any test's start of a cluster, three times | Its processes did not answer within a few seconds. |
 
 Most old tests ran only two or three times, so one that fails a run in fifty would probably have been missed.
+
+## A test that contradicted itself
+
+`metrics.TestShardsWhoseUnflushedDataIsAwayAreNotCalledServed/soon` failed one whole run of three, under the race detector: of six stranded shards none was unreadable, and the status named no node to wait for. A client did read and write on every shard, so the status was right.
+For a minute an owner's read-ahead can hold all that a shard lacks, as the test's own comment says. That kept 0 to 4 stranded shards readable in 146 plain runs, and 3 to 7 in eight runs under the race detector, while a layout strands as few as five or six.
+The test still demanded a named node. It now demands one exactly if a shard is unreadable. Its second case, after that minute, demands the exact count and the name as before.

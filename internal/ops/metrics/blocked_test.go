@@ -175,7 +175,8 @@ func strandShards(t *testing.T, wait time.Duration) {
 		}
 		time.Sleep(20 * time.Second)
 		status := f.agree()
-		if wait > time.Minute && status.UnreadableShards != stranded || status.UnreadableShards != status.UnservedShards || !strings.Contains(fmt.Sprint(status.Waiting), "waiting for node n") {
+		named := strings.Contains(fmt.Sprint(status.Waiting), "waiting for node n")
+		if wait > time.Minute && status.UnreadableShards != stranded || status.UnreadableShards != status.UnservedShards || named != (status.UnreadableShards > 0) {
 			f.Errorf("%d of %d unserved shards cannot be read, not %d, and wait so: %q", status.UnreadableShards, status.UnservedShards, stranded, status.Waiting)
 		}
 
